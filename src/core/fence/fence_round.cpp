@@ -93,15 +93,10 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
   services_.tree.reducer.cast_vote(id_, nodes_, make_frame(vote));
 }
 
-// The default limit of a node that shares its machine is only a part of the machine's memory.
 size_t FenceRound::get_max_unreserved_bytes() const {
-  const wire::JobSpecT& spec = services_.job.spec;
-  if (spec.fence_data == wire::FenceData::Stream) return SIZE_MAX;
-  if (spec.store_limit_bytes != 0) return 0;
-  const Mesh& mesh = services_.tree.mesh;
-  const size_t other_node_count = mesh.get_node_table().count_machine_nodes(mesh.get_self()) - 1;
-  if (other_node_count == 0) return 0;
-  return services_.store.get_free_bytes() + other_node_count * services_.store.get_limit_bytes();
+  return services_.job.spec.fence_data == wire::FenceData::Stream
+             ? SIZE_MAX
+             : services_.store.get_free_overflow_bytes();
 }
 
 void FenceRound::report_faults(const FenceFaults& faults) {

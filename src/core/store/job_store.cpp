@@ -60,7 +60,7 @@ JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIn
       arena_offset_(store_layout::get_records_offset(rank_count)),
       arena_end_(append_offset_),
       limit_bytes_(segment_->get_capacity() - segment_->get_headroom_bytes() -
-                   get_fixed_bytes(rank_count)),
+                   segment_->get_overflow_bytes() - get_fixed_bytes(rank_count)),
       nodes_by_version_{{0, IndexSet({0, kRootNode})}} {
   index_.set_mapping(segment_->get_memory().data());
   reinterpret_cast<store_layout::SegmentHeader*>(segment_->get_memory().data())->rank_count =
@@ -111,7 +111,8 @@ size_t JobStore::remove_from_headroom(NodeIndex owner, Block& block) {
 }
 
 bool JobStore::map_bytes(size_t byte_count) {
-  const size_t used_bytes = get_fixed_bytes(rank_count_) + reserved_bytes_ + headroom_bytes_;
+  const size_t used_bytes =
+      get_fixed_bytes(rank_count_) + reserved_bytes_ + headroom_bytes_ + overflow_bytes_;
   if (!segment_->map_prefix(used_bytes + byte_count)) return false;
   index_.set_mapping(segment_->get_memory().data());
   return true;
@@ -386,6 +387,19 @@ std::optional<RecordRun> JobStore::allocate_headroom_records(size_t size, uint32
     return std::nullopt;
   }
   add_headroom_bytes(byte_count);
+  return append_run(size, record_count);
+}
+
+bool JobStore::can_use_overflow(size_t byte_count) const {
+  return byte_count <= get_free_overflow_bytes() && segment_->can_use_overflow(byte_count);
+}
+
+std::optional<RecordRun> JobStore::allocate_overflow_records(size_t size, uint32_t record_count) {
+  const size_t byte_count = get_charged_bytes(size, record_count);
+  if (size > get_free_overflow_bytes() || !can_use_overflow(byte_count) || !map_bytes(byte_count)) {
+    return std::nullopt;
+  }
+  overflow_bytes_ += byte_count;
   return append_run(size, record_count);
 }
 

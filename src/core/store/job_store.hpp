@@ -80,6 +80,10 @@ class JobStore {
   size_t get_reserved_bytes() const { return reserved_bytes_; }
   size_t get_free_bytes() const { return get_limit_bytes() - reserved_bytes_; }
   size_t get_free_headroom_bytes() const;
+  size_t get_free_overflow_bytes() const {
+    return segment_->get_overflow_bytes() - overflow_bytes_;
+  }
+  bool can_use_overflow(size_t byte_count) const;
   // What the local blocks that are not abandoned count against another node's limit.
   size_t get_own_bytes() const { return count_stored_bytes(IndexSet({self_, self_ + 1})); }
   // What this node's copies of the blocks of `nodes` count against any node's limit.
@@ -134,6 +138,8 @@ class JobStore {
   std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count);
   // The same in the headroom.
   std::optional<RecordRun> allocate_headroom_records(size_t size, uint32_t record_count);
+  // The same in the segment's overflow.
+  std::optional<RecordRun> allocate_overflow_records(size_t size, uint32_t record_count);
   void write_bytes(size_t segment_offset, ByteSpan bytes) {
     segment_->write_bytes(segment_offset, bytes);
   }
@@ -209,6 +215,7 @@ class JobStore {
   size_t reserved_block_bytes_ = 0;  // the part of reserved_bytes_ for their missing blocks
   size_t speculative_bytes_ = 0;
   size_t headroom_bytes_ = 0;  // used
+  size_t overflow_bytes_ = 0;  // used
   uint32_t put_count_ = 0;
   IndexSet writer_ranks_;
   LostPuts lost_puts_;

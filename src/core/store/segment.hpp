@@ -28,9 +28,14 @@ class Segment {
  public:
   virtual ~Segment() = default;
   virtual size_t get_capacity() const { return get_memory().size(); }
-  // The part of the capacity that exceeds the fixed bytes and the limit.
+  // The capacity is the sum of the fixed bytes, the limit, the headroom and the overflow.
   size_t get_headroom_bytes() const { return headroom_bytes_; }
   void set_headroom_bytes(size_t byte_count) { headroom_bytes_ = byte_count; }
+  // Space in the memory of the machine's other nodes, which is not reserved for this one.
+  size_t get_overflow_bytes() const { return overflow_bytes_; }
+  void set_overflow_bytes(size_t byte_count) { overflow_bytes_ = byte_count; }
+  // Whether the machine's stores together leave room for byte_count further bytes of the overflow.
+  virtual bool can_use_overflow(size_t /*byte_count*/) const { return true; }
   // The mapped prefix of the segment. Earlier results stay valid, and show the same bytes.
   virtual std::span<uint8_t> get_memory() const = 0;
   // Whether `address` is in any result of get_memory().
@@ -53,11 +58,12 @@ class Segment {
 
  private:
   size_t headroom_bytes_ = 0;
+  size_t overflow_bytes_ = 0;
 };
 
-// Creates a segment of at most fixed_bytes + limit_bytes and its headroom, and at least
-// fixed_bytes, which are mapped. A limit_bytes of 0 selects the default limit. rank_count is the
-// job's. Returns nullptr on failure.
+// Creates a segment of at most fixed_bytes + limit_bytes with its headroom and overflow, and at
+// least fixed_bytes, which are mapped. A limit_bytes of 0 selects the default limit. rank_count is
+// the job's. Returns nullptr on failure.
 using SegmentFactory = std::function<std::shared_ptr<Segment>(
     size_t fixed_bytes, size_t limit_bytes, uint32_t rank_count)>;
 

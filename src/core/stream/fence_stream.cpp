@@ -15,6 +15,11 @@ constexpr size_t kRoutedByteCost = 2;
 // With so many silent nodes the other holders are probably silent too, and each costs a timeout.
 constexpr uint32_t kMassFailureSuspectCount = 4;
 
+// Without a reservation, half of the limit is kept for local gets and later fences.
+bool leaves_half_of_limit(const JobStore& store, size_t byte_count) {
+  return store.get_reserved_bytes() + 2 * byte_count <= store.get_free_bytes();
+}
+
 Channel select_fetch_channel(BlockExchange& exchange, const StreamPlan& plan) {
   const Channel channel = exchange.select_channel(plan.id.job_id, plan.nodes);
   return channel == Channel::kBulk ? Channel::kFetch : channel;
@@ -278,18 +283,21 @@ void FenceStream::set_background_state(BackgroundState state) {
   }
 }
 
-// Without a reservation, half of the space is kept for local gets.
 bool FenceStream::can_cache_bytes(size_t byte_count) const {
   const JobStore& store = services_.store;
-  return plan_.can_store_table
-             ? byte_count <= store.get_free_headroom_bytes()
-             : store.get_reserved_bytes() + 2 * byte_count <= store.get_free_bytes();
+  if (plan_.can_store_table) return byte_count <= store.get_free_headroom_bytes();
+  return leaves_half_of_limit(store, byte_count) || store.can_use_overflow(byte_count);
 }
 
-// The reservation already counts these records against the limit.
+// A reservation already counts these records against the limit.
 std::optional<RecordRun> FenceStream::allocate_records(size_t size, uint32_t record_count) {
-  return plan_.can_store_table ? services_.store.allocate_headroom_records(size, record_count)
-                               : services_.store.allocate_records(size, record_count);
+  JobStore& store = services_.store;
+  if (plan_.can_store_table) return store.allocate_headroom_records(size, record_count);
+  const size_t byte_count = JobStore::get_charged_bytes(size, record_count);
+  if (store.get_free_overflow_bytes() >= byte_count && !leaves_half_of_limit(store, byte_count)) {
+    return store.allocate_overflow_records(size, record_count);
+  }
+  return store.allocate_records(size, record_count);
 }
 
 const std::vector<StoredSlice>* FenceStream::find_rank_contribution(Rank rank) const {

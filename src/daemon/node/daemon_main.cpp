@@ -204,7 +204,8 @@ class Daemon {
     const size_t store_limit_bytes = get_node_store_limit_bytes(*table, self);
     node_.emplace(
         *process_.mesh,
-        Node::Ports{.create_segment = make_segment_factory(store_limit_bytes),
+        Node::Ports{.create_segment = make_segment_factory(store_limit_bytes,
+                                                           table->count_machine_nodes(self) - 1),
                     .store_limit_bytes = store_limit_bytes,
                     .backup_transport = process_.bootstrap->get_network().get_backup_transport(),
                     .get_statistics = [this] { return process_.get_statistics(node_->messenger); },

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <bit>
@@ -35,6 +36,8 @@ std::chrono::nanoseconds get_thread_cpu_time() {
 }
 
 size_t get_page_size() { return static_cast<size_t>(::sysconf(_SC_PAGESIZE)); }
+
+size_t get_machine_store_limit_bytes() { return os::get_memory_limit_bytes() / 3 * 2; }
 
 size_t get_resource_limit(int resource) {
   rlimit limit{};
@@ -95,6 +98,13 @@ bool SharedSegment::map_prefix(size_t size) {
   });
   if (mapping.data != nullptr) add_mapping(mapping, size);
   return mapping.data != nullptr;
+}
+
+// All stores are shared memory, and the machine's other shared memory counts as stores.
+bool SharedSegment::can_use_overflow(size_t byte_count) const {
+  struct sysinfo info {};
+  return ::sysinfo(&info) == 0 &&
+         info.sharedram * info.mem_unit + byte_count <= get_machine_store_limit_bytes();
 }
 
 void SharedSegment::expect_readers(uint32_t reader_count) {
@@ -204,25 +214,31 @@ size_t SharedSegment::collapse_extents(size_t first_index) {
 }
 
 size_t get_node_store_limit_bytes(const NodeTable& table, NodeIndex self) {
-  return os::get_memory_limit_bytes() / 3 * 2 / table.count_machine_nodes(self);
+  return get_machine_store_limit_bytes() / table.count_machine_nodes(self);
 }
 
-SegmentFactory make_segment_factory(size_t node_limit_bytes) {
+SegmentFactory make_segment_factory(size_t node_limit_bytes, uint32_t other_node_count) {
   const size_t default_limit_bytes = std::min(kMaxDefaultLimitBytes, node_limit_bytes);
   const auto mount = std::make_shared<os::HugePageMount>();
   return [=](size_t fixed_bytes, size_t limit_bytes,
              uint32_t rank_count) -> std::shared_ptr<Segment> {
+    const size_t overflow_bytes = limit_bytes == 0
+                                      ? std::min(kMaxDefaultLimitBytes - default_limit_bytes,
+                                                 other_node_count * node_limit_bytes)
+                                      : 0;
     limit_bytes = limit_bytes == 0 ? default_limit_bytes : std::min(limit_bytes, kMaxLimitBytes);
     const size_t headroom_bytes = get_max_headroom_bytes(limit_bytes, node_limit_bytes);
     const size_t size =
-        std::min({fixed_bytes + limit_bytes + headroom_bytes, get_resource_limit(RLIMIT_AS) / 4,
-                  get_resource_limit(RLIMIT_FSIZE)});
+        std::min({fixed_bytes + limit_bytes + headroom_bytes + overflow_bytes,
+                  get_resource_limit(RLIMIT_AS) / 4, get_resource_limit(RLIMIT_FSIZE)});
     if (size < fixed_bytes) return nullptr;
     try {
       auto segment = std::make_shared<SharedSegment>(
           size, rank_count >= kMinMountRankCount ? mount->create_file() : std::nullopt,
           get_resource_limit(RLIMIT_AS) == RLIM_INFINITY ? size : fixed_bytes);
-      segment->set_headroom_bytes(size - std::min(size, fixed_bytes + limit_bytes));
+      const size_t extra_bytes = size - std::min(size, fixed_bytes + limit_bytes);
+      segment->set_headroom_bytes(std::min(extra_bytes, headroom_bytes));
+      segment->set_overflow_bytes(extra_bytes - segment->get_headroom_bytes());
       return segment;
     } catch (const std::system_error&) {
       return nullptr;

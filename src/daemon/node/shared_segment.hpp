@@ -25,6 +25,7 @@ class SharedSegment final : public Segment {
   bool contains_address(const uint8_t* address) const override;
   bool map_prefix(size_t size) override;
   void write_bytes(size_t offset, ByteSpan bytes) override;
+  bool can_use_overflow(size_t byte_count) const override;
   void expect_readers(uint32_t reader_count) override;
   void expect_writes(size_t begin_offset, size_t end_offset) override;
   bool preallocate_extent(size_t end_offset) override;
@@ -60,6 +61,7 @@ size_t get_node_store_limit_bytes(const NodeTable& table, NodeIndex self);
 // Creates SharedSegments. The default limit is node_limit_bytes, and at most 16 GiB. Every segment
 // is also limited to a quarter of RLIMIT_AS and to RLIMIT_FSIZE. Under an RLIMIT_AS it is mapped
 // only as it fills.
-SegmentFactory make_segment_factory(size_t node_limit_bytes);
+// With the default limit, the overflow is what the machine's other_node_count nodes may store.
+SegmentFactory make_segment_factory(size_t node_limit_bytes, uint32_t other_node_count = 0);
 
 }  // namespace banyan

@@ -71,22 +71,23 @@ TEST_F(DefaultFenceTest, EitherWinnerOfTheRaceKeepsEveryValue) {
   EXPECT_EQ(are_tables_complete.size(), 2U);
 }
 
-// The default limit of a test store is 64 MiB.
-TEST_F(DefaultFenceTest, TablePastTheDefaultLimitMustFitTheMachine) {
-  for (const uint32_t nodes_per_machine : {1, 4}) {
-    nodes_per_machine_ = nodes_per_machine;
-    start_cluster(1, 0, 256);
+TEST_F(DefaultFenceTest, TablePastTheLimitStreamsOnlyIfEveryValueIsReadable) {
+  for (const size_t overflow_count : {60, 70}) {
+    overflow_bytes_ = overflow_count * kNodeBytes;
+    start_cluster(1, 24 * kNodeBytes);
+    put_all_values();
     std::map<Status, uint32_t> outcome_counts;
     for (const Rank rank : all_ranks_.to_vector()) {
-      if (rank % 3 == 0) put_value(rank, 800'000);
       cluster_->enter_fence(rank, all_ranks_,
                             [&](Status status, const IndexSet&) { ++outcome_counts[status]; });
     }
     cluster_->run_for(1s);
-    const Status status = nodes_per_machine == 1 ? Status::kLimitExceeded : Status::kOk;
-    ASSERT_THAT(outcome_counts, testing::ElementsAre(std::pair(status, 256)));
+    const Status status = overflow_count < kNodeCount ? Status::kLimitExceeded : Status::kOk;
+    ASSERT_THAT(outcome_counts, testing::ElementsAre(std::pair(status, kNodeCount)));
   }
-  expect_reads(IndexSet({0, 8}), IndexSet({100, 110}));
+  expect_reads(all_ranks_, all_ranks_);
+  put_value(0, kNodeBytes, "second");
+  run_fence(all_ranks_);
 }
 
 class DemandSampleTest : public StreamTest {

@@ -19,7 +19,8 @@ class FenceCluster : public SimulatedMeshCluster {
   FenceCluster(const Options& options, uint32_t ranks_per_node, uint64_t store_limit_bytes = 0,
                wire::FenceData fence_data = wire::FenceData::Collect,
                wire::FailurePolicy failure_policy = wire::FailurePolicy::Auto,
-               std::optional<size_t> backup_limit_bytes = kBackupLimitBytes)
+               std::optional<size_t> backup_limit_bytes = kBackupLimitBytes,
+               size_t overflow_bytes = 0)
       : SimulatedMeshCluster(options),
         backup_(get_scheduler(), backup_limit_bytes.value_or(0)),
         ranks_per_node_(ranks_per_node),
@@ -38,7 +39,7 @@ class FenceCluster : public SimulatedMeshCluster {
     }
     root_job_ = root_jobs_.add_job(spec);
     for (NodeIndex node = 0; node < options.node_count; ++node) {
-      nodes_.emplace_back(get_mesh(node), backup_).jobs.add_job(spec);
+      nodes_.emplace_back(get_mesh(node), backup_, overflow_bytes).jobs.add_job(spec);
     }
     root_tree_.reporter.get_dispatcher().add_handler<wire::AbortJobT>(
         [this](NodeIndex, const wire::AbortJobT& request) {
@@ -132,10 +133,15 @@ class FenceCluster : public SimulatedMeshCluster {
   using DeathAnnouncement = wire::FenceConfirmVoteT;
 
   struct Node {
-    Node(Mesh& mesh, SimulatedBackup& backup)
+    Node(Mesh& mesh, SimulatedBackup& backup, size_t overflow_bytes)
         : tree(mesh),
           jobs(mesh.get_self()),
-          store(mesh, jobs, create_heap_segment),
+          store(mesh, jobs,
+                [overflow_bytes](size_t fixed_bytes, size_t limit_bytes, uint32_t) {
+                  auto segment = create_heap_segment(fixed_bytes + overflow_bytes, limit_bytes);
+                  segment->set_overflow_bytes(overflow_bytes);
+                  return segment;
+                }),
           fence(
               tree, jobs, store,
               [this](JobId, const IndexSet&) {

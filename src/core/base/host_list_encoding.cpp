@@ -6,16 +6,31 @@
 namespace banyan {
 namespace {
 
-// Adds 1 to the last number of `name`, and keeps its width if the result fits.
-void increment_last_number(std::string& name) {
-  size_t end = name.find_last_of("0123456789") + 1;
+constexpr const char* kDigits = "0123456789";
+
+bool is_digit(char character) { return character >= '0' && character <= '9'; }
+
+// Keeps the number's width if the result fits.
+void add_to_last_number(std::string& name, size_t addend) {
+  size_t end = name.find_last_of(kDigits) + 1;
   if (end == 0) return;
-  for (; end > 0 && name[end - 1] == '9'; --end) name[end - 1] = '0';
-  if (end > 0 && name[end - 1] >= '0' && name[end - 1] < '9') {
-    ++name[end - 1];
-  } else {
-    name.insert(end, 1, '1');
+  for (; addend != 0 && end > 0 && is_digit(name[end - 1]); --end, addend /= 10) {
+    addend += name[end - 1] - '0';
+    name[end - 1] = static_cast<char>('0' + (addend % 10));
   }
+  if (addend != 0) name.insert(end, std::to_string(addend));
+}
+
+// The last number of `name` modulo kNumberModulus, which exceeds the length of any run.
+constexpr size_t kNumberModulus = 1'000'000'000;
+size_t parse_last_number(std::string_view name) {
+  size_t number = 0;
+  size_t end = name.find_last_of(kDigits) + 1;
+  for (size_t weight = 1; weight < kNumberModulus && end > 0 && is_digit(name[end - 1]);
+       weight *= 10) {
+    number += weight * (name[--end] - '0');
+  }
+  return number;
 }
 
 size_t count_leading_copies(std::span<const std::string> hosts, const std::string& name) {
@@ -38,6 +53,23 @@ size_t take_count(std::string_view& text) {
   return std::max<size_t>(count, 1);
 }
 
+struct Run {
+  std::string_view first_name;
+  size_t host_count;
+  size_t repeat_count;
+};
+
+Run take_run(std::string_view& text) {
+  std::string_view entry = take_field(text, ',');
+  return {take_field(entry, ' '), take_count(entry), take_count(entry)};
+}
+
+std::string get_machine_name(const Run& run, size_t host_index) {
+  std::string name(run.first_name.substr(run.first_name.find('@') + 1));
+  add_to_last_number(name, host_index);
+  return name;
+}
+
 }  // namespace
 
 std::string encode_host_list(std::span<const std::string> hosts) {
@@ -47,7 +79,7 @@ std::string encode_host_list(std::span<const std::string> hosts) {
     text.append(text.empty() ? "" : ",").append(name);
     const size_t repeat_count = count_leading_copies(hosts, name);
     size_t host_count = 0;
-    for (; count_leading_copies(hosts, name) >= repeat_count; increment_last_number(name)) {
+    for (; count_leading_copies(hosts, name) >= repeat_count; add_to_last_number(name, 1)) {
       hosts = hosts.subspan(repeat_count);
       ++host_count;
     }
@@ -61,16 +93,39 @@ std::string encode_host_list(std::span<const std::string> hosts) {
 std::vector<std::string> decode_host_list(std::string_view text) {
   std::vector<std::string> hosts;
   while (!text.empty()) {
-    std::string_view entry = take_field(text, ',');
-    std::string name(take_field(entry, ' '));
-    size_t host_count = take_count(entry);
-    const size_t repeat_count = take_count(entry);
+    auto [first_name, host_count, repeat_count] = take_run(text);
+    std::string name(first_name);
     for (; host_count > 0 && hosts.size() < kMaxDecodedHostCount; --host_count) {
       hosts.insert(hosts.end(), std::min(repeat_count, kMaxDecodedHostCount - hosts.size()), name);
-      increment_last_number(name);
+      add_to_last_number(name, 1);
     }
   }
   return hosts;
+}
+
+std::string find_machine_name(std::string_view text, size_t index) {
+  while (!text.empty()) {
+    const Run run = take_run(text);
+    if (index / run.repeat_count < run.host_count) {
+      return get_machine_name(run, index / run.repeat_count);
+    }
+    index -= run.host_count * run.repeat_count;
+  }
+  return {};
+}
+
+std::optional<size_t> find_first_index(std::string_view text, std::string_view machine_name) {
+  const size_t number = parse_last_number(machine_name);
+  for (size_t first_index = 0; !text.empty();) {
+    const Run run = take_run(text);
+    const size_t host_index =
+        (number + kNumberModulus - parse_last_number(get_machine_name(run, 0))) % kNumberModulus;
+    if (host_index < run.host_count && get_machine_name(run, host_index) == machine_name) {
+      return first_index + (host_index * run.repeat_count);
+    }
+    first_index += run.host_count * run.repeat_count;
+  }
+  return std::nullopt;
 }
 
 }  // namespace banyan

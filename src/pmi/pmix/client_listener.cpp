@@ -58,16 +58,16 @@ void ClientListener::accept_connections() {
           .on_frame = [this, &client](const Frame& frame) { handle_frame(client, frame); },
           .on_closed =
               [this, &client] {
-                if (client.is_initialized) context_.disconnect_rank(*client.rank);
+                if (client.rank) context_.disconnect_rank(*client.rank);
                 close_connection(client);
               }});
 }
 
 void ClientListener::handle_frame(Client& client, const Frame& frame) {
   using namespace wire::pmi;
-  if (!client.is_initialized) {
+  if (!client.rank) {
     const auto request = unpack_header<ConnectClientT>(frame);
-    if (!client.rank && request && request->version == BANYAN_VERSION &&
+    if (request && request->version == BANYAN_VERSION &&
         request->job_name == context_.get_job_name() &&
         context_.get_job().local_ranks.contains(request->rank)) {
       admit_client(client, *request);
@@ -78,6 +78,8 @@ void ClientListener::handle_frame(Client& client, const Frame& frame) {
     const Rank rank = *client.rank;
     close_connection(client);
     context_.finalize_rank(rank, Protocol::kPmix);
+  } else if (frame.type == kFrameType<GetTopology>) {
+    request_topology(client.stream);
   } else if (const auto removal = unpack_header<RemoveAtExitT>(frame)) {
     removals_[removal->path] = removal->is_recursive;
   } else if (!service_.handle_request(client.stream, frame)) {
@@ -97,51 +99,46 @@ void ClientListener::admit_client(Client& client, const wire::pmi::ConnectClient
     close_connection(client);
     return;
   }
-  client.rank = request.rank;
   try {
-    if (description_) {
-      initialize_client(client);
-    } else if (!job_) {
+    if (!job_) {
       job_ = prepare_job_();
-      export_topology();
+      description_ = make_frame(*job_);
     }
   } catch (const std::system_error& error) {
     report_failure(error.what());
+    return;
   }
+  client.rank = request.rank;
+  client.stream->send_frame(description_);
+  service_.add_peer(client.stream);
+  // The id is 0 for a process outside the daemon's PID namespace.
+  service_.initialize_rank(request.rank,
+                           client.pid == 0 ? std::nullopt : std::optional(client.pid));
 }
 
-// Without a result each rank discovers the topology itself.
-void ClientListener::export_topology() {
+void ClientListener::request_topology(const Peer& peer) {
+  if (topology_) {
+    send_to_peer(peer, *topology_);
+    return;
+  }
+  topology_readers_.push_back(peer);
+  if (topology_helper_) return;
   std::vector<std::string> arguments{job_->session_directory + kSharedTopologySuffix,
                                      job_->session_directory + kXmlTopologySuffix};
   arguments.insert(arguments.end(), job_->cpu_lists.begin(), job_->cpu_lists.end());
   topology_helper_.emplace(context_, std::move(arguments),
-                           [this](const std::string& output) { complete_description(output); });
+                           [this](const std::string& output) { send_topology(output); });
 }
 
-void ClientListener::complete_description(const std::string& topology_output) {
+// Without a result each rank discovers the topology itself.
+void ClientListener::send_topology(const std::string& helper_output) {
+  wire::pmi::NodeTopologyT topology;
+  std::istringstream lines(helper_output);
+  (lines >> topology.shared_address >> topology.shared_size).ignore();
+  for (std::string line; std::getline(lines, line);) topology.localities.push_back(line);
+  topology_ = make_frame(topology);
   topology_helper_.reset();
-  std::istringstream lines(topology_output);
-  (lines >> job_->topology_address >> job_->topology_size).ignore();
-  for (std::string line; std::getline(lines, line);) job_->localities.push_back(line);
-  description_ = make_frame(*job_);
-  // An initialization may close connections.
-  const auto is_waiting = [](const Client& client) {
-    return client.rank && !client.is_initialized;
-  };
-  for (auto client = std::ranges::find_if(clients_, is_waiting); client != clients_.end();
-       client = std::ranges::find_if(clients_, is_waiting)) {
-    initialize_client(*client);
-  }
-}
-
-void ClientListener::initialize_client(Client& client) {
-  client.is_initialized = true;
-  client.stream->send_frame(*description_);
-  service_.add_peer(client.stream);
-  // The id is 0 for a process outside the daemon's PID namespace.
-  service_.initialize_rank(*client.rank,
-                           client.pid == 0 ? std::nullopt : std::optional(client.pid));
+  for (const Peer& peer : std::exchange(topology_readers_, {})) send_to_peer(peer, *topology_);
 }
 
 void ClientListener::read_requests(Rank rank) {

@@ -2,8 +2,9 @@
 // it is reachable behind a wrapper that closes descriptors.
 //
 //   client   ConnectClient
-//   daemon   one byte with the store's descriptor, and once banyan-hwloc has ended, JobDescription
-//   both     the requests of PmixService, and RemoveAtExit
+//   daemon   one byte with the store's descriptor, and JobDescription
+//   both     the requests of PmixService, RemoveAtExit, and GetTopology, the first of which
+//            starts banyan-hwloc
 //   client   FinalizeClient, after which the daemon closes the connection
 //
 // The daemon closes a connection that is not of its user, job and version. That program then uses
@@ -40,8 +41,7 @@ class ClientListener {
     std::shared_ptr<net::FrameStream> stream;
     int socket = -1;  // the stream owns it
     pid_t pid = 0;
-    std::optional<Rank> rank;
-    bool is_initialized = false;
+    std::optional<Rank> rank;  // once it is admitted
   };
   using Descriptor = asio::posix::stream_descriptor;
 
@@ -49,9 +49,8 @@ class ClientListener {
   void accept_connections();
   void handle_frame(Client& client, const Frame& frame);
   void admit_client(Client& client, const wire::pmi::ConnectClientT& request);
-  void export_topology();
-  void complete_description(const std::string& topology_output);
-  void initialize_client(Client& client);
+  void request_topology(const Peer& peer);
+  void send_topology(const std::string& helper_output);
   void close_connection(Client& client);
   void report_failure(const std::string& cause);
 
@@ -64,8 +63,10 @@ class ClientListener {
   // Whether each path is removed recursively. A directory follows its entries.
   std::map<std::string, bool, std::greater<>> removals_;
   std::optional<wire::pmi::JobDescriptionT> job_;
+  Frame description_;  // of job_
   std::optional<TopologyHelper> topology_helper_;
-  std::optional<Frame> description_;  // once it is complete
+  std::vector<Peer> topology_readers_;  // they wait for the helper
+  std::optional<Frame> topology_;
 };
 
 }  // namespace banyan::pmi

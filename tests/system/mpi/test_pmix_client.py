@@ -69,10 +69,15 @@ def programs(tmp_path_factory):
 
 
 @with_each_release
-@pytest.mark.parametrize("scenario", ["values", "utilities", "handlers", "invitation"])
+@pytest.mark.parametrize("scenario", ["values", "utilities", "handlers", "invitation", "topology"])
 def test_calls(mpi, release, scenario):
     result = mpi.run_job(*TWO_BY_TWO, *make_command(release, scenario)).assert_success()
     assert (result.stdout, result.stderr) == (4 * "passed\n", "")
+
+
+def test_fence_replaces_the_contact_data_of_local_ranks(mpi):
+    result = mpi.run_job("-n", 4, *make_command("4.2", "contacts")).assert_success()
+    assert result.stdout == 4 * "passed\n"
 
 
 @with_each_release

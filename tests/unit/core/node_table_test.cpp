@@ -93,5 +93,24 @@ RC_GTEST_PROP(HostListEncodingTest, DecodingRestoresAnyList, ()) {
   RC_ASSERT(decode_host_list(encode_host_list(hosts)) == hosts);
 }
 
+RC_GTEST_PROP(HostListEncodingTest, SearchesAgreeWithTheDecodedList, ()) {
+  std::string text;
+  for (int count = *rc::gen::inRange(1, 5); count > 0; --count) {
+    text += fmt::format("{} {} {},",
+                        *rc::gen::element("n", "n8", "n08", "n95", "a@n9", "u1@n", "u1@n99", "9x",
+                                          "n999999998", "n99999999999999999999998"),
+                        *rc::gen::inRange(1, 120), *rc::gen::inRange(1, 3));
+  }
+  std::vector<std::string> names = decode_host_list(text);
+  for (std::string& name : names) name.erase(0, name.find('@') + 1);
+  for (size_t index = 0; index < names.size(); ++index) {
+    const size_t first_index = std::ranges::find(names, names[index]) - names.begin();
+    RC_ASSERT(find_machine_name(text, index) == names[index]);
+    RC_ASSERT(find_first_index(text, names[index]).value_or(SIZE_MAX) == first_index);
+  }
+  RC_ASSERT(find_machine_name(text, names.size()).empty());
+  RC_ASSERT(!find_first_index(text, "m9"));
+}
+
 }  // namespace
 }  // namespace banyan

@@ -23,40 +23,74 @@ std::optional<Entry> read_xml_topology(std::string_view key, const std::string& 
   return encode_string(key, text);
 }
 
-// For libpmix's clients, its server adds these keys itself.
-std::optional<Entry> find_topology_entry(const wire::pmi::JobDescriptionT& job,
-                                         std::string_view key) {
-  if (key == PMIX_HWLOC_XML_V2 || key == PMIX_LOCAL_TOPO) {
-    return read_xml_topology(key, job.session_directory + kXmlTopologySuffix);
-  }
-  if (job.topology_size == 0) return std::nullopt;
-  if (key == PMIX_HWLOC_SHMEM_FILE) {
-    return encode_string(key, job.session_directory + kSharedTopologySuffix);
-  }
-  if (key != PMIX_HWLOC_SHMEM_ADDR && key != PMIX_HWLOC_SHMEM_SIZE) return std::nullopt;
-  const size_t number = key == PMIX_HWLOC_SHMEM_ADDR ? job.topology_address : job.topology_size;
-  return encode_value(key, {PMIX_SIZE, {.size = number}});
+bool names_no_rank(Rank rank) { return rank == PMIX_RANK_UNDEF || rank == PMIX_RANK_INVALID; }
+
+bool is_topology_key(std::string_view key) {
+  return key == PMIX_HWLOC_XML_V2 || key == PMIX_LOCAL_TOPO || key == PMIX_HWLOC_SHMEM_FILE ||
+         key == PMIX_HWLOC_SHMEM_ADDR || key == PMIX_HWLOC_SHMEM_SIZE;
 }
 
-// The keys that need neither the store nor the daemon. `owner` is in the job.
-std::optional<Entry> find_known_entry(Session& session, const pmix_proc_t& owner,
-                                      std::string_view key, InfoSpan directives) {
-  pmix_proc_t self = session.make_name(session.get_rank());
-  const bool names_no_rank = owner.rank == PMIX_RANK_UNDEF || owner.rank == PMIX_RANK_INVALID;
-  if (names_no_rank) {
-    if (const Entry* entry = session.get_values().find_entry(self, key)) return *entry;
-    if (key == PMIX_PROCID) return encode_value(key, {PMIX_PROC, {.proc = &self}});
+// For libpmix's clients, its server adds these keys itself.
+std::optional<Entry> find_topology_entry(Session& session, std::string_view key) {
+  const std::string& directory = session.get_service().get_keys().get_job().session_directory;
+  if (key == PMIX_HWLOC_XML_V2 || key == PMIX_LOCAL_TOPO) {
+    return read_xml_topology(key, directory + kXmlTopologySuffix);
   }
-  const JobKeys& keys = session.get_service().get_keys();
-  const auto subject =
-      keys.select_subject(self.rank, names_no_rank ? self.rank : owner.rank, directives);
-  if (!subject) return std::nullopt;
-  if (auto entry = keys.find_entry(*subject, key)) return entry;
-  return find_topology_entry(keys.get_job(), key);
+  const wire::pmi::NodeTopologyT& topology = *session.get_topology();
+  if (topology.shared_size == 0) return std::nullopt;
+  if (key == PMIX_HWLOC_SHMEM_FILE) return encode_string(key, directory + kSharedTopologySuffix);
+  const size_t number =
+      key == PMIX_HWLOC_SHMEM_ADDR ? topology.shared_address : topology.shared_size;
+  return encode_value(key, {PMIX_SIZE, {.size = number}});
 }
 
 GetResult make_result(const Entry& entry) {
   return {.data = EntryList(encode_entries({&entry, 1}))};
+}
+
+// Returns nullopt unless `key` may describe the job or the node.
+std::optional<JobKeys::Subject> select_subject(Session& session, Rank owner, std::string_view key,
+                                               InfoSpan directives) {
+  if (!JobKeys::has_key(key) && !is_topology_key(key)) return std::nullopt;
+  const Rank self = session.get_rank();
+  return session.get_service().get_keys().select_subject(self, names_no_rank(owner) ? self : owner,
+                                                         directives);
+}
+
+// `get` is of no key that the program has stored itself.
+void start_shared_get(Session& session, ServiceClient::Get get,
+                      const std::optional<JobKeys::Subject>& subject, bool is_optional,
+                      const ServiceClient::GetCompletion& complete) {
+  ServiceClient& service = session.get_service();
+  const JobKeys& keys = service.get_keys();
+  if (subject) {
+    const bool needs_topology = is_topology_key(get.key) || keys.needs_localities(get.key);
+    if (needs_topology && session.get_topology() == nullptr) {
+      session.request_topology(
+          [=, &session] { start_shared_get(session, get, subject, is_optional, complete); });
+      return;
+    }
+    if (const auto entry = is_topology_key(get.key) ? find_topology_entry(session, get.key)
+                                                    : keys.find_entry(*subject, get.key)) {
+      complete(make_result(*entry));
+      return;
+    }
+  }
+  const bool has_owner = get.owner < session.get_rank_count();
+  // Open MPI asks every rank for optional reserved keys, which must not fetch all their data.
+  const bool is_probe = is_reserved_key(get.key) && !get.context_id &&
+                        (!has_owner || (is_optional && service.needs_fetch(get.owner)));
+  if (is_probe || (!has_owner && (get.owner != kAnyOwner || get.key.empty()))) {
+    complete({});
+    return;
+  }
+  get.is_immediate |= get.owner == session.get_rank();
+  if (get.key.empty()) get.extent = wire::pmi::GetExtent::OwnerData;
+  if (session.get_local_contacts().is_contact_get(get)) {
+    session.get_local_contacts().start_get(session.get_program(), std::move(get), complete);
+  } else {
+    service.start_get(session.get_program(), get, complete);
+  }
 }
 
 // An empty `key` asks for all keys of the owner.
@@ -83,26 +117,19 @@ void start_get(Session& session, Lock& lock, const pmix_proc_t* process, std::st
       return;
     }
   }
-  if (const auto entry = find_known_entry(session, owner, key, directives)) {
-    complete(make_result(*entry));
-    return;
+  if (names_no_rank(owner.rank)) {
+    pmix_proc_t self = session.make_name(session.get_rank());
+    if (const Entry* entry = session.get_values().find_entry(self, key)) {
+      complete(make_result(*entry));
+      return;
+    }
+    if (key == PMIX_PROCID) {
+      complete(make_result(encode_value(key, {PMIX_PROC, {.proc = &self}}).value_or(Entry())));
+      return;
+    }
   }
-  const bool has_owner = owner.rank < service.get_keys().get_map().get_rank_count();
-  // Open MPI asks every rank for optional reserved keys, which must not fetch all their data.
-  const bool is_probe =
-      is_reserved_key(key) && !get.context_id &&
-      (!has_owner || (has_flag(directives, PMIX_OPTIONAL) && service.needs_fetch(owner.rank)));
-  if (is_probe || (!has_owner && (owner.rank != kAnyOwner || key.empty()))) {
-    complete({});
-    return;
-  }
-  get.is_immediate |= owner.rank == session.get_rank();
-  if (key.empty()) get.extent = wire::pmi::GetExtent::OwnerData;
-  if (session.get_local_contacts().is_contact_get(get)) {
-    session.get_local_contacts().start_get(session.get_program(), std::move(get), complete);
-  } else {
-    service.start_get(session.get_program(), get, complete);
-  }
+  start_shared_get(session, std::move(get), select_subject(session, owner.rank, key, directives),
+                   has_flag(directives, PMIX_OPTIONAL), complete);
 }
 
 // Without a key, the value is an array of pmix_info_t.

@@ -2,7 +2,7 @@
 
 #include <pmix_tool.h>
 
-#include "pmi/pmix/client/open_mpi_waits.hpp"
+#include "pmi/pmix/client/library_hooks.hpp"
 #include "pmi/pmix/common/release.hpp"
 
 namespace banyan::pmi {
@@ -40,6 +40,7 @@ std::shared_ptr<Session> open_session() {
     session = Session::connect_to_daemon();
     if (!session) return nullptr;
     if (session->get_service().get_keys().get_job().is_oversubscribed) enable_polling_backoff();
+    skip_kernel_symbol_search();
   }
   ++library.initialization_count;
   const std::lock_guard lock(library.session_mutex);

@@ -104,6 +104,7 @@ bool Session::read_frames(Lock& lock, int timeout_ms) {
   if (is_closed || reader_.has_oversized_frame()) {
     is_connected_ = false;
     if (service_) service_->fail_requests();
+    if (!topology_completions_.empty()) set_topology({});
   }
   state_changed_.notify_all();
   return size > 0;
@@ -116,9 +117,26 @@ void Session::handle_frame(const Frame& frame) {
                        [this](const Frame& request) { send_frame(request); });
       local_contacts_.emplace(*service_);
     }
+  } else if (auto topology = unpack_header<wire::pmi::NodeTopologyT>(frame)) {
+    set_topology(std::move(*topology));
   } else if (!service_->handle_frame(frame)) {
     handlers_.handle_frame(frame);
   }
+}
+
+void Session::request_topology(std::function<void()> completion) {
+  topology_completions_.push_back(std::move(completion));
+  if (!is_connected_) {
+    set_topology({});
+  } else if (topology_completions_.size() == 1) {
+    send_frame(make_frame(wire::pmi::GetTopologyT{}));
+  }
+}
+
+void Session::set_topology(wire::pmi::NodeTopologyT topology) {
+  service_->get_keys().set_localities(std::move(topology.localities));
+  topology_ = std::move(topology);
+  for (const auto& completion : std::exchange(topology_completions_, {})) completion();
 }
 
 void Session::poll_daemon(Lock& lock) {

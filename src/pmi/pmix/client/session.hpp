@@ -45,6 +45,11 @@ class Session : public std::enable_shared_from_this<Session> {
   LocalContacts& get_local_contacts() { return *local_contacts_; }
   EventHandlers& get_handlers() { return handlers_; }
 
+  // Null until a request_topology has completed.
+  const wire::pmi::NodeTopologyT* get_topology() const { return topology_ ? &*topology_ : nullptr; }
+  // `completion` runs with the lock. If the connection closes, the topology is empty.
+  void request_topology(std::function<void()> completion);
+
   // `task` runs on the session's thread, without the lock.
   void post_task(std::function<void()> task);
   // Returns false if there is no thread, and none can be created.
@@ -94,6 +99,7 @@ class Session : public std::enable_shared_from_this<Session> {
   // Reads once, without the lock, and handles the frames. A `timeout_ms` of -1 is infinite.
   bool read_frames(Lock& lock, int timeout_ms);
   void handle_frame(const Frame& frame);
+  void set_topology(wire::pmi::NodeTopologyT topology);
   void run_tasks();
   void finish_callback();  // takes the lock
 
@@ -113,6 +119,8 @@ class Session : public std::enable_shared_from_this<Session> {
   ProgramHandle program_ = std::make_shared<Program>();
   std::optional<ServiceClient> service_;
   std::optional<LocalContacts> local_contacts_;
+  std::optional<wire::pmi::NodeTopologyT> topology_;
+  std::vector<std::function<void()>> topology_completions_;
   PrivateValues values_;
   EventHandlers handlers_{*this};
 };

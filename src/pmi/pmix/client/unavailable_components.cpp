@@ -14,8 +14,8 @@ struct Component {
   int framework_version[3] = {2, 0, 0};
   char name[64] = {};
   int version[3] = {};
-  void* open_close_and_query_functions[3] = {};
-  int (*register_parameters)() = [] { return -16; };  // OPAL_ERR_NOT_AVAILABLE
+  int (*open_component)() = [] { return -16; };  // OPAL_ERR_NOT_AVAILABLE
+  void* close_query_and_register_functions[3] = {};
   int32_t flags = 0;
   char reserved[28] = {};
 };

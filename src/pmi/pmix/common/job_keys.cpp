@@ -114,7 +114,7 @@ std::span<const JobKeys::Key> JobKeys::get_keys() {
        [](Keys keys, Of subject) { return make_string(keys.get_host_name(subject.node)); }},
       {PMIX_HOSTNAME_ALIASES, kNode,
        [](Keys keys, Of subject) {
-         const std::string& name = keys.get_node_names()[keys.map_.get_job_node_index(subject.node)];
+         const std::string name = keys.get_node_name(keys.map_.get_job_node_index(subject.node));
          const bool is_alias = subject.node == keys.job_.node && name != keys.job_.own_host_name;
          return is_alias ? make_string(name) : Value();
        }},
@@ -231,6 +231,15 @@ std::optional<JobKeys::Subject> JobKeys::select_subject(Rank reader, Rank rank,
   return subject;
 }
 
+bool JobKeys::has_key(std::string_view key) {
+  return std::ranges::count(get_keys(), key, &Key::name) != 0;
+}
+
+bool JobKeys::needs_localities(std::string_view key) const {
+  return !job_.cpu_lists.empty() &&
+         (key == PMIX_LOCALITY_STRING || key == PMIX_CPUSET || key == PMIX_PACKAGE_RANK);
+}
+
 std::optional<Entry> JobKeys::find_entry(const Subject& subject, std::string_view key) const {
   const auto keys = get_keys();
   const auto row = std::ranges::find(keys, key, &Key::name);
@@ -262,11 +271,23 @@ const std::vector<std::string>& JobKeys::get_node_names() const {
   return node_names_;
 }
 
+// Open MPI asks for the name of each peer that it contacts, and most ranks contact few. So the list
+// is expanded only once its searches have taken as long as that does.
+std::string JobKeys::get_node_name(uint32_t node_id) const {
+  constexpr size_t kSearchedBytesPerExpandedName = 16;
+  searched_size_ += job_.host_names.size();
+  if (searched_size_ > kSearchedBytesPerExpandedName * map_.get_all_nodes().size()) {
+    return get_node_names()[node_id];
+  }
+  const std::string host = find_machine_name(job_.host_names, node_id);
+  return find_first_index(job_.host_names, host) == node_id ? host : add_node_suffix(host, node_id);
+}
+
 // No other node may have the name of this one, which is that of its machine.
 std::string JobKeys::get_host_name(NodeIndex node) const {
   if (node == job_.node) return job_.own_host_name;
   const uint32_t node_id = map_.get_job_node_index(node);
-  const std::string& name = get_node_names()[node_id];
+  const std::string name = get_node_name(node_id);
   return name == job_.own_host_name ? add_node_suffix(name, node_id) : name;
 }
 
@@ -294,13 +315,13 @@ uint32_t JobKeys::get_local_rank(const Subject& subject) const {
 }
 
 std::string_view JobKeys::get_locality(const Subject& subject) const {
-  if (subject.node != job_.node || job_.localities.empty()) return {};
+  if (subject.node != job_.node || localities_.empty()) return {};
   const uint32_t local_rank = get_local_rank(subject);
-  return local_rank < job_.localities.size() ? job_.localities[local_rank] : std::string_view();
+  return local_rank < localities_.size() ? localities_[local_rank] : std::string_view();
 }
 
 uint32_t JobKeys::get_package_rank(const Subject& subject) const {
-  return std::ranges::count(std::span(job_.localities).first(get_local_rank(subject)),
+  return std::ranges::count(std::span(localities_).first(get_local_rank(subject)),
                             get_package(get_locality(subject)), get_package);
 }
 

@@ -24,9 +24,10 @@ class JobKeys {
 
   const wire::pmi::JobDescriptionT& get_job() const { return job_; }
   const JobMap& get_map() const { return map_; }
-  void set_localities(std::vector<std::string> localities) {
-    job_.localities = std::move(localities);
-  }
+  // By local rank, such as "SK0:L30:L21:L11:CR1:HT1:NM0".
+  void set_localities(std::vector<std::string> localities) { localities_ = std::move(localities); }
+  bool needs_localities(std::string_view key) const;
+  static bool has_key(std::string_view key);
 
   Subject make_subject(Rank rank) const;
   // The subject of a get by `reader`, where `rank` may be a wildcard and `directives` may name a
@@ -44,6 +45,7 @@ class JobKeys {
   struct Key;
   static std::span<const Key> get_keys();
 
+  std::string get_node_name(uint32_t node_id) const;
   std::string get_host_name(NodeIndex node) const;
   uint32_t get_local_rank(const Subject& subject) const;
   // Empty if the rank is on another node, or is not bound.
@@ -53,7 +55,9 @@ class JobKeys {
   wire::pmi::JobDescriptionT job_;
   JobMap map_;
   std::vector<IndexSet> program_ranks_;
+  std::vector<std::string> localities_;
   mutable std::vector<std::string> node_names_;  // by node id; empty until it is needed
+  mutable size_t searched_size_ = 0;  // the bytes of host_names that get_node_name has read
 };
 
 }  // namespace banyan::pmi

@@ -78,6 +78,29 @@ static void count_threads(void) {
   printf("threads=%d\n", scandir("/proc/self/task", &entries, NULL, NULL) - 2);
 }
 
+// The client keeps copies of the local ranks' values if their keys are like Open MPI's.
+static void replace_contact_data(void) {
+  for (int round = 0; round < 3; ++round) {
+    put_value(PMIX_LOCAL, "btl.key", (pmix_value_t){PMIX_INT, {.integer = round}});
+    CALL(PMIx_Commit());
+    run_fence();
+    for (pmix_rank_t rank = 0; rank < size; ++rank) {
+      CHECK(get_value(rank, "btl.key", PMIX_INT)->data.integer == round);
+    }
+    run_fence();
+  }
+}
+
+static void export_topology_on_demand(void) {
+  char path[4096];
+  snprintf(path, sizeof path, "%s/topology.xml",
+           get_value(PMIX_RANK_WILDCARD, PMIX_NSDIR, PMIX_STRING)->data.string);
+  CHECK(access(path, F_OK) != 0);
+  run_fence();
+  get_value(PMIX_RANK_WILDCARD, PMIX_HWLOC_SHMEM_SIZE, PMIX_SIZE);
+  CHECK(access(path, F_OK) == 0);
+}
+
 // The nodes are a, b and c.
 static void read_keys_of_other_nodes(void) {
   if (self.rank != 0) return;
@@ -206,6 +229,8 @@ int main(int argc, char** argv) {
   size = get_value(PMIX_RANK_WILDCARD, PMIX_JOB_SIZE, PMIX_UINT32)->data.uint32;
   if (strcmp(argv[1], "values") == 0) exchange_values();
   if (strcmp(argv[1], "threads") == 0) count_threads();
+  if (strcmp(argv[1], "contacts") == 0) replace_contact_data();
+  if (strcmp(argv[1], "topology") == 0) export_topology_on_demand();
   if (strcmp(argv[1], "remote-keys") == 0) read_keys_of_other_nodes();
   if (strcmp(argv[1], "utilities") == 0) use_utilities();
   if (strcmp(argv[1], "handlers") == 0) order_handlers();

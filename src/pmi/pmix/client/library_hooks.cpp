@@ -1,4 +1,4 @@
-#include "pmi/pmix/client/open_mpi_waits.hpp"
+#include "pmi/pmix/client/library_hooks.hpp"
 
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -19,12 +19,20 @@ int sleep_with_backoff(useconds_t duration_us) {
   int is_initialized = 0;
   get_initialization_flag.load()(&is_initialized);
   const std::shared_ptr<Session> session = is_initialized == 0 ? find_session() : nullptr;
-  if (session && session->wait_for_callback(
-                     std::chrono::microseconds(duration_us),
-                     std::chrono::nanoseconds(::prctl(PR_GET_TIMERSLACK)) * kMaxSleepPerTimerSlack)) {
+  if (session && session->wait_for_callback(std::chrono::microseconds(duration_us),
+                                            std::chrono::nanoseconds(::prctl(PR_GET_TIMERSLACK)) *
+                                                kMaxSleepPerTimerSlack)) {
     return 0;
   }
   return ::usleep(duration_us);
+}
+
+FILE* open_file_except_kernel_symbols(const char* path, const char* mode) {
+  // libibverbs opens its devices in that directory.
+  if (std::string_view(path) == "/proc/kallsyms" && ::access("/dev/infiniband", F_OK) != 0) {
+    return nullptr;
+  }
+  return std::fopen(path, mode);
 }
 
 }  // namespace
@@ -38,6 +46,12 @@ void enable_polling_backoff() {
     redirect_import(*library, "usleep", reinterpret_cast<void*>(&sleep_with_backoff));
   }
   ::dlclose(handle);
+}
+
+void skip_kernel_symbol_search() {
+  if (const auto library = find_loaded_library("libfabric.so")) {
+    redirect_import(*library, "fopen", reinterpret_cast<void*>(&open_file_except_kernel_symbols));
+  }
 }
 
 }  // namespace banyan::pmi

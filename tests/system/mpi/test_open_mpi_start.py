@@ -1,0 +1,95 @@
+"""What banyan's PMIx client spares a rank of Open MPI in MPI_Init."""
+
+import os
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+from harness.mpi import ALL_COMPILERS, compile_program
+
+pytestmark = pytest.mark.release_only
+TRACE_LOADER = ("env", "LD_DEBUG=files")
+# Without it Open MPI 5 sleeps 1 s.
+NO_OFI = ("--mca", "btl", "^ofi", "--mca", "mtl", "^ofi")
+
+
+class StartCost(NamedTuple):
+    sleep_count: int
+    read_bytes: int
+
+
+@pytest.fixture(scope="module")
+def programs(tmp_path_factory):
+    return {
+        name: compile_program(ALL_COMPILERS[name], "start_cost.c", tmp_path_factory.mktemp("mpi"))
+        for name in ("openmpi", "openmpi5")
+    }
+
+
+@pytest.fixture(autouse=True)
+def select_own_client(mpi):
+    mpi.pmix_client = "auto"
+
+
+def measure_start(job):
+    return StartCost(*map(int, job.wait_for_exit().assert_success().stdout.split()))
+
+
+def start_on_one_cpu(mpi, *arguments):
+    cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [max(cpus)])
+    try:
+        return mpi.start_job(*arguments)
+    finally:
+        os.sched_setaffinity(0, cpus)
+
+
+@pytest.mark.parametrize("library", ["openmpi", "openmpi5"])
+def test_polling_backs_off_and_a_send_completes_in_finalize(mpi, programs, library):
+    """Without the backoff a rank sleeps about 3,000 times a second; with it, 100 times."""
+    options = ("--local-nodes=2", "--ppn=2", *(NO_OFI if library == "openmpi5" else ()))
+    job = start_on_one_cpu(mpi, *options, programs[library], 1500)
+    assert measure_start(job).sleep_count < 1000
+
+
+def test_rank_has_no_round_trip_per_local_peer(mpi, programs):
+    """A round trip is one sendto call, and a rank reads two keys of each peer."""
+    script = '[ $PMIX_RANK = 0 ] && exec strace -f -e trace=sendto "$0"; exec "$0"'
+    result = mpi.run_job("-n", 24, "sh", "-c", script, programs["openmpi"]).assert_success()
+    assert 0 < result.stderr.count("sendto(") < 24
+
+
+def test_plugins_without_devices_are_not_loaded(mpi, programs):
+    output = mpi.run_job("-n", 1, *TRACE_LOADER, programs["openmpi"]).assert_success().stderr
+    assert "file=libpciaccess" in output
+    for name in ("libpsm2", "libpsm_infinipath", "libX11", "libxml2"):
+        assert f"file={name}" not in output
+
+
+def test_plugins_with_devices_or_a_request_are_loaded(mpi, programs):
+    """unshare removes banyan's module from LD_AUDIT."""
+    script = (
+        "mount -t tmpfs tmpfs /sys/bus && mkdir -p /sys/bus/pci/drivers/hfi1 && "
+        'export LD_AUDIT="$1" && shift && exec "$@"'
+    )
+    wrapper = ("sh", "-c", 'exec unshare --mount sh -c "$0" sh "$LD_AUDIT" "$@"', script)
+    command = (*wrapper, *TRACE_LOADER, "HWLOC_LIBXML=1", programs["openmpi"])
+    output = mpi.run_job("-n", 1, *command).assert_success().stderr
+    assert "file=libpsm2" in output
+    assert "file=libxml2" in output
+    assert "file=libpsm_infinipath" not in output
+
+
+@pytest.mark.parametrize("components", ["psm2", "^psm"])
+def test_users_list_of_psm_components_has_its_usual_effect(mpi, programs, components):
+    results = []
+    for mpi.pmix_client in ("auto", "system"):
+        result = mpi.run_job("-n", 1, "--mca", "mtl", components, programs["openmpi"])
+        results.append((result.exit_status, result.stderr))
+    assert results[0] == results[1]
+
+
+@pytest.mark.skipif(Path("/dev/infiniband").exists(), reason="the machine has RDMA devices")
+def test_libfabric_reads_no_kernel_symbols_without_rdma_devices(mpi, programs):
+    cost = measure_start(mpi.start_job("-n", 1, programs["openmpi5"]))
+    assert cost.read_bytes < len(Path("/proc/kallsyms").read_bytes()) / 4

@@ -5,7 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kDueRequestPercent = 50;
+constexpr size_t kDueRequestPercent = 66;
 constexpr size_t kDueReplyPercent = 75;
 // The timeout is a round trip for every so many requests.
 constexpr int64_t kRequestsPerRoundTrip = 32;
@@ -13,6 +13,10 @@ constexpr Duration kMaxRoundTrip = 1500us;
 constexpr Duration kMaxTimeout = 12ms;
 // Bounds the wait of a request while others keep arriving.
 constexpr int kMaxTimeoutsPerRequest = 3;
+// A keepalive follows every second tick without a reply, which is within RequestMonitor's timeout.
+// They end in case this node cannot reach a source that the peer can.
+constexpr Duration kKeepaliveTickInterval = 30ms;
+constexpr uint32_t kMaxKeepaliveTickCount = 16;
 
 }  // namespace
 
@@ -25,7 +29,8 @@ RecordBatcher::RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& i
       get_request_count_(std::move(get_request_count)),
       min_round_trip_(kMaxRoundTrip),
       flush_timer_(mesh.get_scheduler()),
-      timeout_timer_(mesh.get_scheduler()) {}
+      timeout_timer_(mesh.get_scheduler()),
+      keepalive_timer_(mesh.get_scheduler()) {}
 
 void RecordBatcher::queue_request(NodeIndex peer, Rank rank) {
   batches_[peer].requested_ranks.push_back(rank);
@@ -39,6 +44,7 @@ void RecordBatcher::open_request(NodeIndex peer) {
   Batch& batch = batches_[peer];
   ++batch.open_request_count;
   batch.awaits_queued_requests = true;
+  schedule_flush();
 }
 
 void RecordBatcher::queue_refusal(NodeIndex peer, Rank rank) {
@@ -118,6 +124,10 @@ void RecordBatcher::flush_due_batches() {
             (!batch.awaits_queued_requests && has_timed_out(batch.progress_time)));
   };
   for (auto& [peer, batch] : batches_) {
+    if (batch.open_request_count > 0 && batch.unanswered_tick_count == 0 &&
+        !keepalive_timer_.is_pending()) {
+      keepalive_timer_.start(kKeepaliveTickInterval, [this] { send_keepalives(); });
+    }
     if (std::exchange(batch.has_new_replies, false)) batch.progress_time = time;
     if (are_requests_due && std::exchange(batch.awaits_queued_requests, false)) {
       batch.progress_time = time;
@@ -127,13 +137,23 @@ void RecordBatcher::flush_due_batches() {
     } else if (!are_replies_due(batch)) {
       continue;
     }
-    batch.reply_count = 0;
+    if (std::exchange(batch.reply_count, 0) > 0) batch.unanswered_tick_count = 0;
     batch.replies.flush_frame(std::bind_front(&RecordBatcher::send_batch, this, peer));
   }
   if (next_deadline == TimePoint::max()) {
     timeout_timer_.cancel();
   } else {
     timeout_timer_.start_unless_pending(next_deadline - time, [this] { flush_due_batches(); });
+  }
+}
+
+void RecordBatcher::send_keepalives() {
+  for (auto& [peer, batch] : batches_) {
+    if (batch.open_request_count == 0 || batch.unanswered_tick_count == kMaxKeepaliveTickCount) {
+      continue;
+    }
+    keepalive_timer_.start_unless_pending(kKeepaliveTickInterval, [this] { send_keepalives(); });
+    if (++batch.unanswered_tick_count % 2 == 0) send_batch(peer, {}, {});
   }
 }
 

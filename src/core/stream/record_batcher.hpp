@@ -3,12 +3,15 @@
 // A frame costs as much as ten records in it, and a blocking reader has one request at a time. So
 // frames follow the rounds of the readers, which counts reveal:
 //
-//   requests  leave for all peers once half as many are queued as were recently open at once
+//   requests  leave for all peers once they are two thirds of the most that were open at once
 //   replies   leave for a peer once most of its open requests are answered
 //
 // A single reader therefore waits for nothing. A timeout without progress covers readers that have
 // finished and peers that are slow. It grows with the number of requests and the network's round
 // trip.
+//
+// A relay hedges its own requests. So it sends empty batches to a peer that waits for it, which
+// would otherwise suspect it and open links to the same slow node.
 #pragma once
 
 #include <map>
@@ -39,8 +42,9 @@ class RecordBatcher {
     std::vector<Rank> requested_ranks;
     RecordBatchBuffer replies;
     uint32_t open_request_count = 0;
-    uint32_t reply_count = 0;      // since the last flush
-    bool has_new_replies = false;  // since the last flush_due_batches
+    uint32_t reply_count = 0;            // since the last flush
+    uint32_t unanswered_tick_count = 0;  // of keepalive_timer_
+    bool has_new_replies = false;        // since the last flush_due_batches
     bool awaits_queued_requests = false;
     TimePoint progress_time;  // of the last reply, or at which the awaited requests left
   };
@@ -52,6 +56,7 @@ class RecordBatcher {
   RecordBatchBuffer& add_reply(NodeIndex peer);
   void schedule_flush();
   void flush_due_batches();
+  void send_keepalives();
   Duration compute_timeout() const;
   void send_batch(NodeIndex peer, wire::RecordBatchT header, Bytes payload);
 
@@ -70,6 +75,7 @@ class RecordBatcher {
   Duration min_round_trip_;
   Timer flush_timer_;
   Timer timeout_timer_;
+  Timer keepalive_timer_;
 };
 
 }  // namespace banyan

@@ -119,7 +119,9 @@ void RecordFetcher::reroute_fetches() {
 void RecordFetcher::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch,
                                  ByteSpan payload) {
   batcher_.record_received_batch(batch);
-  if (!batch.pieces.empty() || !batch.refused_ranks.empty()) monitor_.record_answer(sender);
+  if (!batch.pieces.empty() || !batch.refused_ranks.empty() || batch.requested_ranks.empty()) {
+    monitor_.record_answer(sender);
+  }
   for (const wire::RecordPiece& piece : batch.pieces) {
     if (piece.size() > payload.size()) return;
     handle_piece(piece, payload.first(piece.size()));

@@ -322,6 +322,19 @@ TEST_F(StreamTest, ConcurrentMissesShareFramesAndASingleReaderWaitsForNoBatch) {
   EXPECT_EQ(collect_success_count(24 * 4ms + 10ms), 24U);
 }
 
+TEST_F(StreamTest, NodeDoesNotBypassAGatewayThatWaitsForAHolder) {
+  nodes_per_machine_ = 4;
+  run_wireup(1, 0, 256);
+  constexpr Rank kOwner = 20;
+  for (const NodeIndex node : select_up_to_date_readers(kOwner).to_vector()) {
+    cluster_->pause_node(node, 250ms);
+  }
+  const uint64_t earlier_bytes = cluster_->get_sent_traffic(1).remote_byte_count;
+  start_read(1, kOwner);
+  EXPECT_EQ(collect_success_count(), 1U);
+  EXPECT_EQ(cluster_->get_sent_traffic(1).remote_byte_count, earlier_bytes);
+}
+
 TEST_F(StreamTest, OneBusyReaderRarelyWaits) {
   run_wireup(64);
   EXPECT_LT(count_sequential_misses(0), all_ranks_.size() / 64);

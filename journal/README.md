@@ -11,6 +11,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | The control tree is a function of the view, so a repair is only a new view | [control tree](control-tree.md) |
 | Deaths are counted in heartbeat rounds, with a derived bound | [detection](failure-detection.md), [the bound](failure-bound.md) |
 | Suspicion creates bounded work at the root | [mass failure](mass-failure.md), [on VMs](mass-failure-on-vms.md) |
+| Waiting for a CPU counts against nobody; no declaration during a search; every node looks for a relay | [overload and search](overload-and-search.md) |
 | A resident tree replicates its decisions and replaces its root | [failover](root-failover.md), [replicated log](replicated-log.md), [queue](job-queue.md) |
 | A fence is two votes, and its data avoids the root | [protocol](fence-protocol.md), [data](fence-data.md), [store](store.md) |
 | A streamed table has one complete copy, on the launcher's host | [stream](stream.md), [backup](fence-backup.md), [the default](auto-fence.md) |

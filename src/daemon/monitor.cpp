@@ -5,6 +5,7 @@
 #include <future>
 
 #include "core/membership/node_membership.hpp"
+#include "os/scheduling/cpu_wait.hpp"
 #include "os/scheduling/scheduling.hpp"
 
 namespace banyan {
@@ -54,10 +55,14 @@ void MonitorThread::start_membership(asio::io_context& main_context, ReliableMes
   callbacks.on_outage_ended = [&] {
     asio::post(main_context, [&mesh] { mesh.redial_stalled_links(); });
   };
+  callbacks.on_relays = [&](const membership::RelayMap& relays) {
+    asio::post(main_context, [&mesh, relays] { mesh.set_known_relays(relays); });
+  };
   callbacks.on_dial_request = [&](const wire::MeshDialRequestT& request) {
     asio::post(main_context, [&mesh, request] { mesh.handle_dial_request(request); });
   };
   callbacks.on_round = [this](bool has_suspects) { has_suspects_ = has_suspects; };
+  callbacks.get_cpu_wait_time = &os::read_cpu_wait_time;
   post_task([this, &transport, table = std::move(table), self = mesh.get_self(),
              callbacks = std::move(callbacks), candidacy = std::move(candidacy)] {
     if (self == kRootNode) {

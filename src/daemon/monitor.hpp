@@ -31,7 +31,7 @@ class MonitorThread {
   void start_thread();
   void stop_thread();
   // From now on views pass between the membership protocol and `mesh`, in both directions.
-  // `callbacks` run on the monitor thread; on_view, on_outage_ended and on_round are replaced.
+  // `callbacks` run on the monitor thread; those that concern the mesh are replaced.
   void start_membership(asio::io_context& main_context, ReliableMesh& mesh, Transport& transport,
                         std::shared_ptr<const NodeTable> table, MembershipCallbacks callbacks,
                         std::optional<wire::CandidacyT> candidacy);

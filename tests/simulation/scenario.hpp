@@ -21,6 +21,7 @@ enum class FaultKind : uint8_t {
   kBlackout,   // likewise, of the targets' packets
   kBlackhole,  // between two targets, permanently
   kBlackholeOneWay,
+  kSingleRelay,  // the higher of two targets can reach only the lower, permanently
   kResetLinks,
   kDelayPackets,  // all of them, for `duration`
   kKillLauncher,

@@ -30,6 +30,7 @@ void MembershipCluster::start_member(NodeIndex node) {
     get_member(node).fencing_reason = reason;
     get_process(node).crash();
   };
+  callbacks.get_cpu_wait_time = [this, node] { return get_member(node).cpu_wait_time; };
   Transport& transport = process.get_transport(SimulatedService::kMembership);
   auto& membership = get_member(node).membership;
   if (node == kRootNode) {
@@ -115,7 +116,9 @@ void MembershipCluster::record_lease(NodeIndex node, const membership::Lease& le
   check_invariant(deadline <= get_time() + membership::kLeaseDuration, node,
                   "its lease exceeds kLeaseDuration");
   if (const auto previous = std::exchange(get_member(node).lease_deadline, deadline)) {
-    check_invariant(*previous > get_time(), node, "its lease was extended after it had expired");
+    const Duration wait_time = get_member(node).cpu_wait_time + get_member(kRootNode).cpu_wait_time;
+    check_invariant(*previous + wait_time > get_time(), node,
+                    "its lease was extended after it had expired");
     check_invariant(*previous < deadline, node, "its lease deadline did not increase");
   }
 }

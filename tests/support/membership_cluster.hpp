@@ -22,6 +22,7 @@ class MembershipCluster {
     std::optional<TimePoint> lease_deadline;
     TimePoint lease_valid_until;
     std::optional<FencingReason> fencing_reason;
+    Duration cpu_wait_time{};
     uint32_t candidate_count = 0;  // requested; none starts
   };
 

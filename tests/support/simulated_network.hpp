@@ -31,7 +31,8 @@ using ProcessIndex = uint32_t;
 struct NetworkConditions {
   Duration delay = std::chrono::microseconds(500);   // one way
   Duration jitter = std::chrono::microseconds(200);  // uniform extra delay; links stay ordered
-  double loss_probability = 0;                       // per transmission of a segment
+  Duration connect_delay{};     // added to each SYN, as by a slow first contact
+  double loss_probability = 0;  // per transmission of a segment
   // Closes mesh links, and membership links that are still connecting, with kUnreachable.
   Duration unacknowledged_timeout = std::chrono::seconds(2);
   std::optional<CostModel> costs;  // must not change after the first process is added

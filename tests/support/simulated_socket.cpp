@@ -134,7 +134,8 @@ void SimulatedSocket::transmit_segment(Segment segment) {
   const TimePoint now = network_.scheduler_.get_time();
   const NetworkConditions& conditions = network_.conditions_;
   const TimePoint departure_time =
-      conditions.costs ? charge_transmission(segment, *conditions.costs) : now;
+      (conditions.costs ? charge_transmission(segment, *conditions.costs) : now) +
+      (segment.kind == Kind::kSyn ? conditions.connect_delay : Duration());
   last_arrival_time_ = std::max(last_arrival_time_, departure_time + conditions.delay +
                                                         network_.draw_duration(conditions.jitter));
   network_.scheduler_.schedule_task(

@@ -68,7 +68,7 @@ RunResult run_cold_launch(LaunchPlan& plan, const EntryPoints& entry_points) {
     if (--pending_count == 0) context.stop();
   };
   Launcher launcher(
-      context, scheduler, std::move(root.socket), plan,
+      context, scheduler, std::move(root.socket), root.pid, plan,
       {.on_root_silent = [&] { reaper.kill_root(); },
        .on_disconnected =
            [&] {

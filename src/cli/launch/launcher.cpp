@@ -8,6 +8,7 @@
 #include "cli/request/broadcast_files.hpp"
 #include "cli/results/summary.hpp"
 #include "core/job/job_coordinator.hpp"
+#include "os/scheduling/cpu_wait.hpp"
 #include "wire/resident_generated.h"
 
 namespace banyan::cli {
@@ -24,8 +25,9 @@ constexpr Duration kProgressDelay = std::chrono::seconds(1);
 }  // namespace
 
 Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDescriptor root_socket,
-                   const LaunchPlan& plan, Callbacks callbacks)
+                   pid_t root_pid, const LaunchPlan& plan, Callbacks callbacks)
     : context_(context),
+      root_pid_(root_pid),
       plan_(plan),
       callbacks_(std::move(callbacks)),
       console_(context, scheduler, plan.line_options,
@@ -305,12 +307,21 @@ void Launcher::watch_root() {
   root_timer_.start(kRootCheckInterval, [this] {
     watch_root();
     report_output_progress();
-    if (!is_reading_paused_) root_silence_ += kRootCheckInterval;
+    if (!is_reading_paused_) root_silence_ += measure_root_silence();
     const Duration timeout = termination_signal_count_ > 1 ? kForcedRootTimeout : kRootTimeout;
     if (root_silence_ <= timeout) return;
     callbacks_.on_root_silent();
     handle_root_lost(fmt::format("was silent for {} s", Seconds(timeout).count()));
   });
+}
+
+// The part of the last tick for which the root did not wait for a CPU.
+Duration Launcher::measure_root_silence() {
+  const Duration previous_time = std::exchange(root_cpu_time_, os::read_cpu_time(root_pid_));
+  if (termination_signal_count_ > 1 || !os::has_runnable_thread(root_pid_)) {
+    return kRootCheckInterval;
+  }
+  return std::clamp(root_cpu_time_ - previous_time, Duration(), kRootCheckInterval);
 }
 
 // After `banyan kill`, a resident root discards the output of a launcher that seems stalled.

@@ -32,9 +32,9 @@ class Launcher {
     std::function<void()> on_finished;
   };
 
-  // `plan` must outlive the launcher.
+  // `root_pid` has the other end of `root_socket`. `plan` must outlive the launcher.
   Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDescriptor root_socket,
-           const LaunchPlan& plan, Callbacks callbacks);
+           pid_t root_pid, const LaunchPlan& plan, Callbacks callbacks);
 
   void submit_jobs();
   const RunResult& get_result() const { return result_; }
@@ -61,6 +61,7 @@ class Launcher {
   void watch_signals();
   void handle_signal(int signal_number);
   void watch_root();
+  Duration measure_root_silence();
   void report_output_progress();
   void record_cause(Outcome cause);
   void abort_jobs(Outcome cause, int signal_number);
@@ -69,6 +70,7 @@ class Launcher {
   void decide_outcome();
 
   asio::io_context& context_;
+  pid_t root_pid_;
   const LaunchPlan& plan_;
   Callbacks callbacks_;
   Console console_;
@@ -97,6 +99,7 @@ class Launcher {
   std::optional<Outcome> abort_cause_;
   std::optional<Outcome> file_failure_;  // the first, which may follow the end of the file's jobs
   Duration root_silence_{};
+  Duration root_cpu_time_{};
   uint64_t reported_progress_marker_ = 0;
   bool is_reading_paused_ = false;
   bool has_time_limit_expired_ = false;

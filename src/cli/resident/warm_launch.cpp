@@ -173,7 +173,7 @@ RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::Submit
                              count_max_host_nodes(description.hosts), /*is_tree_forming=*/false);
   asio::io_context context;
   net::AsioScheduler scheduler(context);
-  Launcher launcher(context, scheduler, std::move(relay.socket), plan,
+  Launcher launcher(context, scheduler, std::move(relay.socket), relay.pid, plan,
                     {.on_root_silent = [&] { ::kill(relay.pid, SIGKILL); },
                      .on_disconnected = [] {},
                      .on_finished = [&] { context.stop(); }});

@@ -112,9 +112,11 @@ void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed, Du
                             (lower_nodes.empty() && (has_root_crashed || higher_nodes.empty()));
   const bool has_candidate = own_term_time_ > context_.get_time() - kRootTimeout &&
                              (!has_root_crashed || own_term_ != context_.view.get_term());
-  const Duration timeout =
-      !has_root_crashed && may_root_be_starved() ? kMaxOutage + kRootTimeout : kRootTimeout;
-  if (root_silence >= timeout && is_lowest && is_connected && !has_candidate) {
+  // This node's rounds slow down with its machine.
+  const bool is_root_lost = !has_root_crashed && may_root_be_starved()
+                                ? search_.silent_round_count > kRoundsBeforeMoreHosts
+                                : root_silence >= kRootTimeout;
+  if (is_root_lost && is_lowest && is_connected && !has_candidate) {
     start_candidate(root_silence, has_root_crashed);
   }
   send_pings(lower_nodes, higher_nodes);

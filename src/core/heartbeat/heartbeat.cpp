@@ -16,6 +16,10 @@ std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, IndexRange no
     message->view()->UnPackTo(&view_message);
     view = decode_view(view_message);
   }
+  RelayMap relays;
+  for (uint32_t index = 0; index < flatbuffers::VectorLength(message->relays()); ++index) {
+    relays.emplace(message->relays()->Get(index)->node(), message->relays()->Get(index)->relay());
+  }
   return Heartbeat{.phase = static_cast<Phase>(message->phase()),
                    .sequence = message->sequence(),
                    .committed_sequence = message->committed_sequence(),
@@ -23,7 +27,11 @@ std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, IndexRange no
                    .proposed_dead_nodes = decode_node_set(message->proposed_dead_nodes()),
                    .answers = SequenceTable::from_wire(message->answers(), nodes),
                    .deferrals = SequenceTable::from_wire(message->deferrals(), nodes),
-                   .undelivered_round = message->undelivered_round()};
+                   .undelivered_round = message->undelivered_round(),
+                   .recently_crashed_nodes = decode_node_set(message->recently_crashed_nodes()),
+                   .unreached_nodes = decode_node_set(message->unreached_nodes()),
+                   .relays = std::move(relays),
+                   .cpu_wait_time_ms = message->cpu_wait_time_ms()};
 }
 
 Frame Heartbeat::to_frame() const {
@@ -36,6 +44,10 @@ Frame Heartbeat::to_frame() const {
   message.answers = answers.to_wire(view.dead_nodes);
   message.deferrals = deferrals.to_wire();
   message.undelivered_round = undelivered_round;
+  message.recently_crashed_nodes = encode_node_set(recently_crashed_nodes);
+  message.unreached_nodes = encode_node_set(unreached_nodes);
+  for (const auto& [node, relay] : relays) message.relays.emplace_back(node, relay);
+  message.cpu_wait_time_ms = cpu_wait_time_ms;
   return make_frame(message);
 }
 

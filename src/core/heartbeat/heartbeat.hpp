@@ -15,6 +15,9 @@ constexpr Ballot make_ballot(Term term, Phase phase) {
   return get_first_epoch(term) + static_cast<Ballot>(phase);
 }
 
+// By node: the one through which the root reaches it.
+using RelayMap = std::map<NodeIndex, NodeIndex>;
+
 // The root's whole state of failure detection, which is also the content of each heartbeat. A
 // successor continues from the newest one that a majority has.
 struct Heartbeat {
@@ -49,6 +52,14 @@ struct Heartbeat {
   SequenceTable deferrals;
   // The oldest last round of the dead nodes whose deaths some ranks may not have learned yet.
   std::optional<Round> undelivered_round;
+  // In a resident tree: the dead and proposed nodes whose ports have refused connections, at least
+  // while their leases may last. A firewall refuses them too, so their ranks may be running.
+  IndexSet recently_crashed_nodes;
+  // Some of the nodes to which the root has no path (PathSearch), and no direct one.
+  IndexSet unreached_nodes;
+  RelayMap relays;
+  // The total by which the roots' waits for a CPU have delayed rounds. It wraps around.
+  uint32_t cpu_wait_time_ms = 0;
 };
 
 // Merges the payloads of votes.

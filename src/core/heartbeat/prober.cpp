@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/heartbeat/path_search.hpp"
 #include "core/topology/ring_stride.hpp"
 
 namespace banyan::membership {
@@ -16,9 +17,8 @@ constexpr uint32_t kMinScanBudget = 64;
 constexpr uint32_t kMaxScanBudget = 1216;
 constexpr uint32_t kScanBudgetFactor = 4;
 constexpr Round kSearchDelay = to_rounds(kSuspicionTimeout);
-// For one crash check, and for one round of the search for a path.
+// For one crash check, and for the indirect probes.
 constexpr uint32_t kMaxHelperCount = 16;
-constexpr uint32_t kMaxSearchedNodeCount = 16;
 
 IndexSet take_first_nodes(const IndexSet& nodes, uint32_t max_count) {
   IndexSet first_nodes;
@@ -85,6 +85,7 @@ IndexSet Prober::find_reached_nodes(Round round_count) const {
 
 void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
   ++round_;
+  path_report_counts_.clear();
   crash_checker_.start_round();
   update_scan_budget();
   const IndexSet covered_nodes = find_recent_nodes(covered_rounds_) - options.stale_nodes;
@@ -104,7 +105,6 @@ void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
   heartbeat_ = HeartbeatSlicer(context_, heartbeat);
   send_probes({});
   continue_search();
-  search_paths(indirect_targets_ - find_reached_nodes(to_rounds(kRootTimeout)));
   links_.close_idle_links(children_);
 }
 
@@ -285,7 +285,7 @@ void Prober::probe_indirectly(const IndexSet& nodes) {
   // Only another machine can confirm a refusal, but any node may have the one working path.
   send_probe(refusing_nodes, /*includes_local_nodes=*/false);
   IndexSet silent_nodes = nodes - (relayed_nodes & find_recent_nodes(own_rounds_));
-  if (silent_nodes.size() > kMaxSearchedNodeCount) {
+  if (silent_nodes.size() > PathSearch::kMaxTargetCount) {
     // Many nodes whose kernels answer the root are paused or overloaded, and have no bad path.
     for (const NodeIndex node : silent_nodes.to_vector()) {
       if (links_.has_path(node)) silent_nodes.erase(node);
@@ -295,17 +295,33 @@ void Prober::probe_indirectly(const IndexSet& nodes) {
   for (const auto& [helper, targets] : helper_targets) send_indirect_probe(helper, targets);
 }
 
-// The root's children are often in one rack, so these helpers are spread over all reached nodes.
-void Prober::search_paths(const IndexSet& nodes) {
-  IndexSet targets;
-  for (const NodeIndex node : nodes.to_vector()) {
-    if (targets.size() < kMaxSearchedNodeCount && !links_.has_path(node)) targets.insert(node);
+IndexSet Prober::find_unreached_nodes() const {
+  IndexSet nodes;
+  if (indirect_targets_.empty()) return nodes;
+  const IndexSet reached_nodes = find_reached_nodes(to_rounds(kRootTimeout) - 1);
+  for (const NodeIndex node : (indirect_targets_ - reached_nodes).to_vector()) {
+    if (nodes.size() == PathSearch::kMaxTargetCount) break;
+    if (!links_.has_path(node) && !path_report_counts_.contains(node)) nodes.insert(node);
   }
-  if (targets.empty()) return;
-  const IndexSet helpers =
-      take_spread_nodes(find_reached_nodes() - indirect_targets_, kMaxHelperCount,
-                        context_.get_node_count(), helper_cursor_);
-  for (const NodeIndex helper : helpers.to_vector()) send_indirect_probe(helper, targets);
+  return nodes;
+}
+
+RelayMap Prober::find_relays() const {
+  RelayMap relays;
+  for (const auto& [node, helper] : relaying_helpers_) {
+    if (relays.size() < kMaxHelperCount && !links_.has_path(node)) relays.emplace(node, helper);
+  }
+  return relays;
+}
+
+bool Prober::record_path(NodeIndex node, NodeIndex relay) {
+  if (!indirect_targets_.contains(node) || !context_.is_live(relay) ||
+      indirect_targets_.contains(relay)) {
+    return false;
+  }
+  const uint32_t report_count = ++path_report_counts_[node];
+  if (report_count <= kMaxHelperCount) send_indirect_probe(relay, IndexSet::from_indexes({node}));
+  return report_count == 1;
 }
 
 void Prober::record_answer(NodeIndex node, const SequenceTable& answers) {

@@ -3,7 +3,7 @@
 // A node is covered while the answers of an ancestor speak for it. The root sends to its children
 // and to the uncovered nodes: first to the topmost ones and their children, whose answers usually
 // cover the rest, and one round later to all. What does not answer the root itself also gets an
-// indirect probe, in case only that path is bad.
+// indirect probe, in case only that path is bad, and then a search for a relay (PathSearch).
 //
 // The root's own links have a limit. In a mass failure or under overload it delegates the uncovered
 // nodes to responsive ones (SectorMap), and only scans for more of those while they are too few.
@@ -51,6 +51,12 @@ class Prober {
   // Except its refusals.
   void record_report(NodeIndex helper, const ProbeReport& report);
   void record_refusal(NodeIndex node, NodeIndex reporter);
+  // Returns true for the first report about `node` in this round.
+  bool record_path(NodeIndex node, NodeIndex relay);
+  // For the next heartbeat.
+  IndexSet find_unreached_nodes() const;
+  RelayMap find_relays() const;
+  bool is_searching() const { return !sectors_.get_targets().empty(); }
   // As in CrashChecker.
   IndexSet confirm_crashes();
   bool has_pending_crash_check() const { return crash_checker_.has_pending_check(); }
@@ -81,7 +87,6 @@ class Prober {
   std::vector<NodeIndex> find_helpers(bool includes_local_nodes) const;
   void send_indirect_probe(NodeIndex helper, const IndexSet& nodes, bool is_crash_check = false);
   void probe_indirectly(const IndexSet& nodes);
-  void search_paths(const IndexSet& nodes);
   void add_refusing_nodes(const IndexSet& nodes);
   void probe_refusing_nodes();
   std::set<NodeIndex> start_crash_check(const IndexSet& nodes);
@@ -100,7 +105,6 @@ class Prober {
   SectorMap sectors_;
   Round search_round_ = 0;  // the first after delay_search
   Scan scan_;
-  NodeIndex helper_cursor_ = 0;
   NodeIndex refusal_cursor_ = 0;
   SequenceTable covering_answers_;
   // The last value of round_ at which each node was covered, answered by itself, and did so
@@ -109,7 +113,8 @@ class Prober {
   SequenceTable covered_rounds_;
   SequenceTable own_rounds_;
   SequenceTable direct_rounds_;
-  std::map<NodeIndex, NodeIndex> relaying_helpers_;  // by indirect target
+  std::map<NodeIndex, NodeIndex> relaying_helpers_;   // by indirect target
+  std::map<NodeIndex, uint32_t> path_report_counts_;  // of this round
   CrashChecker crash_checker_{context_, links_};
   IndexSet newly_refusing_nodes_;
   Throttle refusal_throttle_{context_.scheduler, [this] { probe_refusing_nodes(); }};

@@ -3,6 +3,8 @@
 
 #include <atomic>
 #include <functional>
+#include <optional>
+#include <vector>
 
 #include "core/heartbeat/timing.hpp"
 #include "wire/job_end.hpp"
@@ -13,57 +15,52 @@ namespace banyan::membership {
 struct Lease {
   // No root declares the node dead for its silence before that time.
   TimePoint valid_until;
-  // The node must have killed its ranks by then.
+  // No rank of the node may run from then on.
   TimePoint expiry_time;
 };
 
-// A deadline that nothing extends once it has passed. on_expiring runs `warning_lead_time` before
-// it, since at the deadline a watchdog may kill the process before it has logged why. A suspension
-// of this process defers the expiry; the watchdog keeps the ranks stopped meanwhile.
+// Ends a process whose lease is not renewed. Overload delays renewals without any fault, so the
+// time for which this thread or the root has waited for a CPU since the lease began does not count,
+// nor does a suspension. The watchdog keeps the ranks stopped from the lease's expiry_time on.
 class ExpiryTimer {
  public:
-  ExpiryTimer(Scheduler& scheduler, Duration duration, Duration warning_lead_time,
-              std::function<void()> on_expiring, std::function<void()> on_expired)
-      : scheduler_(scheduler),
-        warning_lead_time_(warning_lead_time),
-        on_expiring_(std::move(on_expiring)),
-        on_expired_(std::move(on_expired)),
-        deadline_(scheduler.get_time() + duration),
-        grace_(scheduler.get_time()),
-        timer_(scheduler) {
-    start_timer();
-  }
+  struct Callbacks {
+    // A total, which does not decrease.
+    std::function<Duration()> get_cpu_wait_time;
+    // By how much that wait defers the expiry. The timer runs again before that time.
+    std::function<void(Duration)> on_deferred = [](Duration) {};
+    // `warning_lead_time` ahead, since a watchdog may kill the process before it has logged why.
+    std::function<void()> on_expiring;
+    std::function<void()> on_expired;
+  };
 
-  bool has_expired() const { return get_remaining_time() <= Duration(); }
-  void set_deadline(TimePoint deadline) {
-    if (!has_expired() && deadline < std::exchange(deadline_, deadline)) start_timer();
-  }
+  ExpiryTimer(Scheduler& scheduler, Duration duration, Duration warning_lead_time,
+              Callbacks callbacks);
+
+  bool has_expired() const;
+  // Does nothing after the expiry.
+  void set_deadline(TimePoint deadline);
 
  private:
   static_assert(SuspensionGrace::kDuration == kLeaseDuration);
   static_assert(SuspensionGrace::kMinGap > SuspensionGrace::kUpdateInterval + kMaxOutage);
 
-  Duration get_remaining_time() const {
-    const TimePoint now = scheduler_.get_time();
-    return std::max(deadline_, grace_.update_end_time(now)) - now;
-  }
+  struct WaitSample {
+    TimePoint time;
+    Duration cpu_wait_time;
+  };
 
-  // The timer is not restarted for each extension, which would cost a system call per round.
-  void start_timer() {
-    const Duration remaining = get_remaining_time();
-    const bool is_expiring = remaining <= warning_lead_time_;
-    if (is_expiring) on_expiring_();
-    timer_.start(is_expiring
-                     ? remaining
-                     : std::min(remaining - warning_lead_time_, SuspensionGrace::kUpdateInterval),
-                 [this] { has_expired() ? on_expired_() : start_timer(); });
-  }
+  Duration get_remaining_time(Duration deferral) const;
+  Duration get_deferral(Duration cpu_wait_time) const;
+  void start_timer();
 
   Scheduler& scheduler_;
   Duration warning_lead_time_;
-  std::function<void()> on_expiring_;
-  std::function<void()> on_expired_;
+  Callbacks callbacks_;
   TimePoint deadline_;
+  std::optional<TimePoint> warned_deadline_;
+  // One per run of the timer. The first is the last one before the lease began.
+  std::vector<WaitSample> wait_samples_{{TimePoint::min(), Duration()}};
   mutable SuspensionGrace grace_;
   Timer timer_;
 };

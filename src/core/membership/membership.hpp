@@ -19,6 +19,7 @@
 
 #include <functional>
 
+#include "core/heartbeat/heartbeat.hpp"
 #include "core/membership/lease.hpp"
 #include "core/topology/view.hpp"
 #include "wire/membership_generated.h"
@@ -40,10 +41,14 @@ struct MembershipCallbacks {
   std::function<void(const View&)> on_view = [](const View&) {};
   // Frames pass again after a silence, which may have left other links in TCP's backoff.
   std::function<void()> on_outage_ended = [] {};
+  // The nodes that the root reaches only through another one have changed.
+  std::function<void(const membership::RelayMap&)> on_relays = [](const membership::RelayMap&) {};
   // The last callback: the process must end its ranks and exit. On a root, only in a resident tree.
   std::function<void(FencingReason)> on_fenced_out = [](FencingReason) {};
   // On a node. Each lease is longer than the previous one.
   std::function<void(const membership::Lease&)> on_lease = [](const membership::Lease&) {};
+  // On a node: how long after its lease's expiry_time it will end, as far as it knows.
+  std::function<void(Duration)> on_exit_deferred = [](Duration) {};
   // On a node of a resident tree: it must start a root process, which gets the argument.
   std::function<void(const wire::CandidacyT&)> start_root = [](const wire::CandidacyT&) {};
   // On the root, each round: whether RootMembership::record_confirmation could have an effect.
@@ -51,6 +56,8 @@ struct MembershipCallbacks {
   // On the root: a node has called send_dial_request.
   std::function<void(const wire::MeshDialRequestT&)> on_dial_request =
       [](const wire::MeshDialRequestT&) {};
+  // The total time for which the scheduler's thread has waited for a CPU.
+  std::function<Duration()> get_cpu_wait_time = [] { return Duration(); };
 };
 
 // What the two roles have in common. Destruction is the orderly shutdown: it closes all links. Stop

@@ -26,12 +26,15 @@ NodeMembership::NodeMembership(Scheduler& scheduler, Transport& transport,
       lease_tracker_(self, get_failure_timeout(context_.table->is_resident())),
       lease_(
           scheduler, kFirstLeaseDuration, /*warning_lead_time=*/kRootTimeout,
-          [&scheduler, self] {
-            log_event(
-                scheduler, "lease_expiring", IndexSet::from_indexes({self}),
-                "no root has renewed its lease, so the daemon is about to kill its ranks and exit");
-          },
-          [this] { fence_out(FencingReason::kLeaseExpired); }),
+          {.get_cpu_wait_time = [this] { return callbacks_.get_cpu_wait_time() + root_wait_time_; },
+           .on_deferred = callbacks_.on_exit_deferred,
+           .on_expiring =
+               [&scheduler, self] {
+                 log_event(scheduler, "lease_expiring", IndexSet::from_indexes({self}),
+                           "no root has renewed its lease, so the daemon is about to kill its "
+                           "ranks and exit");
+               },
+           .on_expired = [this] { fence_out(FencingReason::kLeaseExpired); }}),
       crash_check_(context_, links_, [this] { handle_root_crash(); }),
       search_(context_, links_, voter_, callbacks_.start_root),
       root_time_(scheduler.get_time()) {
@@ -92,6 +95,8 @@ void NodeMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, co
     probe_helper_.forward_refusals(*peer, *message);
     if (!is_child(find_root_relay(), *peer)) return;
     for (const wire::PortRefusal& refusal : message->refusals) add_refusal(refusal);
+  } else if (const auto* path = get_header<wire::MembershipPath>(frame)) {
+    handle_path(link, peer, *path, frame);
   } else if (frame.type == kFrameType<wire::MeshDialRequest>) {
     if (peer) forward_to_root(*peer, find_root_relay(), frame);
   } else if (const auto* rejection = get_header<wire::MembershipRejection>(frame)) {
@@ -121,6 +126,8 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
   Relay& relay = relays_.try_emplace(ballot, context_, links_, ballot).first->second;
   if (heartbeat.phase == Phase::kVote) relay.add_accepted_heartbeat(voter_.encode_accepted());
   const bool is_new = heartbeat.sequence > relay.get_sequence();
+  if (is_new)
+    path_search_.handle_heartbeat(heartbeat, context_.get_time() - relay.get_heartbeat_time());
   relay.handle_heartbeat(link, heartbeat, frame, is_granted);
   if (!is_new || heartbeat.phase == Phase::kPreVote) return;
 
@@ -143,9 +150,14 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
 void NodeMembership::follow_root(const Heartbeat& heartbeat, const Frame& frame) {
   const TimePoint now = context_.get_time();
   voter_.accept_heartbeat(heartbeat, frame);
+  // A successor may continue from a lower total.
+  const auto added_time_ms = static_cast<int32_t>(
+      heartbeat.cpu_wait_time_ms - std::exchange(root_wait_time_ms_, heartbeat.cpu_wait_time_ms));
+  root_wait_time_ += std::chrono::milliseconds(std::max(added_time_ms, 0));
   if (heartbeat.is_view_published() && adopt_view(heartbeat.view)) {
     callbacks_.on_view(context_.view);
   }
+  if (relays_by_node_ != heartbeat.relays) callbacks_.on_relays(relays_by_node_ = heartbeat.relays);
   if (const auto lease = lease_tracker_.add_heartbeat(heartbeat, now)) {
     check_invariant(lease->expiry_time <= now + kLeaseDuration, "a lease starts in the past");
     lease_.set_deadline(lease->expiry_time);
@@ -204,6 +216,17 @@ void NodeMembership::handle_indirect_probe(LinkId link, const wire::MembershipIn
   if (!is_fenced_out_) probe_helper_.handle_probe(link, probe, *heartbeat, *heartbeat_frame);
 }
 
+void NodeMembership::handle_path(LinkId link, std::optional<NodeIndex> peer,
+                                 const wire::MembershipPath& path, const Frame& frame) {
+  const Relay* relay = find_relay(path.ballot());
+  if (!peer) {
+    context_.transport.send_frame(link, frame);
+  } else if (relay != nullptr && path_search_.admit_report(path)) {
+    path.relay() == context_.self ? relay->send_upstream(frame)
+                                  : forward_to_root(*peer, relay, frame);
+  }
+}
+
 // Two helpers can be each other's upstream, so only a frame from a child follows the relay.
 void NodeMembership::forward_to_root(NodeIndex peer, const Relay* relay, const Frame& frame) const {
   probe_helper_.forward_to_root(peer, frame);
@@ -214,7 +237,8 @@ void NodeMembership::handle_refusal(NodeIndex peer) {
   if (is_fenced_out_) return;
   crash_check_.handle_refusal(peer);
   if (peer == kRootNode) return;
-  if (!probe_helper_.handle_refusal(peer) || is_child(find_root_relay(), peer)) {
+  const bool is_probed = probe_helper_.handle_refusal(peer) || path_search_.has_dialed(peer);
+  if (!is_probed || is_child(find_root_relay(), peer)) {
     add_refusal({peer, context_.self});
   }
 }

@@ -5,6 +5,7 @@
 #include "core/failover/root_crash_check.hpp"
 #include "core/failover/successor_search.hpp"
 #include "core/failover/voter.hpp"
+#include "core/heartbeat/path_search.hpp"
 #include "core/heartbeat/probe_helper.hpp"
 #include "core/heartbeat/relay.hpp"
 #include "core/heartbeat/throttle.hpp"
@@ -30,6 +31,8 @@ class NodeMembership final : public Membership {
   void handle_answer(const wire::MembershipAnswer& answer, const Frame& frame);
   void handle_indirect_probe(LinkId link, const wire::MembershipIndirectProbe& probe,
                              const Frame& frame);
+  void handle_path(LinkId link, std::optional<NodeIndex> peer, const wire::MembershipPath& path,
+                   const Frame& frame);
   void forward_to_root(NodeIndex peer, const membership::Relay* relay, const Frame& frame) const;
   void handle_refusal(NodeIndex peer);
   void add_refusal(wire::PortRefusal refusal);
@@ -54,7 +57,11 @@ class NodeMembership final : public Membership {
   // One for the root and, during an election, for each phase of each candidate.
   std::map<membership::Ballot, membership::Relay> relays_;
   membership::ProbeHelper probe_helper_{context_, links_};
+  membership::PathSearch path_search_{context_, links_};
+  membership::RelayMap relays_by_node_;  // of the last heartbeat
   membership::LeaseTracker lease_tracker_;
+  uint32_t root_wait_time_ms_ = 0;  // as in the last heartbeat
+  Duration root_wait_time_{};
   membership::ExpiryTimer lease_;
   failover::Voter voter_{context_};
   failover::RootCrashCheck crash_check_;

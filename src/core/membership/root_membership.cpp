@@ -37,6 +37,7 @@ RootMembership::RootMembership(Scheduler& scheduler, Transport& transport,
                         .on_incoming_link_closed = [](LinkId) {}}),
       state_{.view = context_.view},
       is_starting_(!candidacy),
+      has_remote_nodes_(table->count_machine_nodes(kRootNode) < table->get_node_count()),
       round_time_(scheduler.get_time()) {
   if (candidacy) {
     election_.emplace(context_, state_);
@@ -44,13 +45,16 @@ RootMembership::RootMembership(Scheduler& scheduler, Transport& transport,
     state_.answers.raise_nodes(context_.get_live_nodes(), 0);
   }
   if (table->is_resident()) {
-    lease_.emplace(
-        scheduler, candidacy ? kLeaseDuration : kFirstLeaseDuration, kWarningLeadTime,
-        [&scheduler] {
-          log_event(scheduler, "lease_expiring", {},
-                    "the root reaches no quorum of the nodes, and is about to exit");
-        },
-        [this] { fence_out(FencingReason::kLeaseExpired); });
+    lease_.emplace(scheduler, candidacy ? kLeaseDuration : kFirstLeaseDuration, kWarningLeadTime,
+                   ExpiryTimer::Callbacks{
+                       .get_cpu_wait_time = callbacks_.get_cpu_wait_time,
+                       .on_expiring =
+                           [&scheduler] {
+                             log_event(
+                                 scheduler, "lease_expiring", {},
+                                 "the root reaches no quorum of the nodes, and is about to exit");
+                           },
+                       .on_expired = [this] { fence_out(FencingReason::kLeaseExpired); }});
   }
   state_.sequence = first_sequence_;
   start_round();
@@ -129,6 +133,13 @@ void RootMembership::advance_round() {
   }
   // Rounds never catch up: the time for which the root did not run counts against no node.
   const Duration delay = context_.get_time() - round_time_;
+  if (delay > kMaxExchangeDelay) {
+    // A pause is no wait for a CPU.
+    const Duration wait_time = callbacks_.get_cpu_wait_time();
+    const Duration added_time = wait_time - std::exchange(cpu_wait_time_, wait_time);
+    state_.cpu_wait_time_ms +=
+        std::clamp(added_time, Duration(), delay) / std::chrono::milliseconds(1);
+  }
   if (delay > kHeartbeatInterval / 2) {
     round_time_ += delay;
     prober_.delay_search();  // What has starved the root may starve the nodes too.
@@ -162,6 +173,8 @@ void RootMembership::advance_round() {
     }
     state_.deferrals.raise_nodes(get_starting_nodes(), state_.sequence);
     state_.deferrals.erase_before(state_.get_cutoff(kLeaseDuration));
+    if (context_.get_time() > crash_time_ + kLeaseDuration) state_.recently_crashed_nodes = {};
+    search_progress_.start_round(get_round(state_.sequence), prober_.is_searching());
     update_suspects();
     stale_nodes_ = find_silent_nodes(kBypassTimeout) - get_starting_nodes();
     propose_deaths();
@@ -191,6 +204,11 @@ void RootMembership::update_suspects() {
 Frame RootMembership::make_heartbeat() {
   check_invariant(election_ || state_.sequence >= first_sequence_, "sequences grow across terms");
   sent_sequence_ = state_.sequence;
+  state_.unreached_nodes = prober_.find_unreached_nodes();
+  if (const RelayMap relays = prober_.find_relays();
+      std::exchange(state_.relays, relays) != relays) {
+    callbacks_.on_relays(relays);
+  }
   if (!context_.table->is_resident()) state_.committed_sequence = state_.sequence;
   if (urgent_heartbeat_count_ > 0) --urgent_heartbeat_count_;
   if (urgent_heartbeat_count_ > 0) schedule_update();
@@ -222,6 +240,14 @@ bool RootMembership::is_urgent_heartbeat_due() const {
   return urgent_heartbeat_count_ > 0 && state_.committed_sequence == state_.sequence;
 }
 
+IndexSet RootMembership::find_timed_out_nodes(Duration timeout) const {
+  const Sequence cutoff = state_.get_cutoff(timeout);
+  IndexSet nodes = find_silent_nodes(timeout) - state_.deferrals.find_nodes_since(cutoff);
+  if (nodes.empty()) return nodes;
+  const auto round = search_progress_.find_first_open_round(get_round(cutoff) - 1);
+  return round ? nodes - state_.answers.find_nodes_since(get_first_sequence(*round)) : nodes;
+}
+
 bool RootMembership::propose_deaths() {
   // A root that has lost its quorum misses nodes that the others may well reach.
   if (!state_.proposed_dead_nodes.empty() || !state_.is_view_published() ||
@@ -229,8 +255,7 @@ bool RootMembership::propose_deaths() {
     return false;
   }
   const Duration timeout = get_failure_timeout(context_.table->is_resident());
-  const IndexSet silent_nodes =
-      find_silent_nodes(timeout) - state_.deferrals.find_nodes_since(state_.get_cutoff(timeout));
+  const IndexSet silent_nodes = find_timed_out_nodes(timeout);
   const IndexSet crashed_nodes = prober_.confirm_crashes() - silent_nodes;
   const IndexSet nodes = silent_nodes | crashed_nodes;
   if (nodes.empty()) return false;
@@ -245,6 +270,8 @@ bool RootMembership::propose_deaths() {
   bypass_policy_.record_deaths(nodes);
   if (!context_.table->is_resident()) return publish_view(context_.view.bypassed_nodes, nodes);
   state_.proposed_dead_nodes = nodes;
+  state_.recently_crashed_nodes = (state_.recently_crashed_nodes - nodes) | crashed_nodes;
+  if (!crashed_nodes.empty()) crash_time_ = context_.get_time();
   proposal_sequence_ = sent_sequence_ + 1;
   return true;
 }
@@ -291,6 +318,10 @@ void RootMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, co
     }
   } else if (const auto* rejection = get_header<wire::MembershipRejection>(frame)) {
     if (lease_ && rejection->ballot() == state_.get_ballot()) fence_out(FencingReason::kSuperseded);
+  } else if (const auto* path = get_header<wire::MembershipPath>(frame)) {
+    if (path->ballot() == state_.get_ballot() && prober_.record_path(path->node(), path->relay())) {
+      path_throttle_.request_run();
+    }
   } else if (const auto* ping = get_header<wire::MembershipPing>(frame)) {
     if (state_.is_view_published()) links_.reject_dead_sender(link, ping->node());
   } else if (const auto* offer = get_header<wire::MembershipLinkOffer>(frame)) {
@@ -319,7 +350,7 @@ void RootMembership::handle_answer(NodeIndex peer, const wire::MembershipAnswer&
   prober_.record_answer(peer, answers);
   // A node that withholds its vote still hears another root, and so do its descendants.
   if (answers.find_sequence(peer) < answer.sequence()) prober_.delay_search();
-  record_answers(answers, payload);
+  record_answers(peer, answers, payload);
 }
 
 void RootMembership::handle_probe_report(NodeIndex helper,
@@ -328,7 +359,7 @@ void RootMembership::handle_probe_report(NodeIndex helper,
   const auto report = ProbeReport::from_wire(message, context_.get_node_count());
   if (is_current(message.ballot(), report.answers)) {
     prober_.record_report(helper, report);
-    if (!report.responding_nodes.empty()) record_answers(report.answers, payload);
+    if (!report.responding_nodes.empty()) record_answers(helper, report.answers, payload);
   }
   handle_refusals(report.refusing_nodes, helper);
 }
@@ -337,7 +368,23 @@ bool RootMembership::is_current(Ballot ballot, const SequenceTable& answers) con
   return ballot == state_.get_ballot() && answers.find_nodes_since(state_.sequence + 1).empty();
 }
 
-void RootMembership::record_answers(const SequenceTable& answers, const Bytes& accepted_heartbeat) {
+// An outage of the network spares the nodes on the root's machine.
+void RootMembership::record_search_progress(NodeIndex sender, const SequenceTable& answers) {
+  const NodeTable& table = *context_.table;
+  if (!has_remote_nodes_ || table.get_machine_index(sender) != table.get_machine_index(kRootNode)) {
+    search_progress_.record_answer();
+  }
+  if (stale_nodes_.empty()) return;
+  const IndexSet found_nodes =
+      stale_nodes_ & answers.find_nodes_since(state_.get_cutoff(kBypassTimeout));
+  if (const auto sequence = state_.answers.find_common_sequence(found_nodes, found_nodes.size())) {
+    search_progress_.record_found_node(get_round(*sequence));
+  }
+}
+
+void RootMembership::record_answers(NodeIndex sender, const SequenceTable& answers,
+                                    const Bytes& accepted_heartbeat) {
+  record_search_progress(sender, answers);
   const IndexSet raised_nodes = state_.answers.merge_table(answers);
   if (election_) {
     count_votes(accepted_heartbeat);
@@ -362,6 +409,9 @@ void RootMembership::count_votes(const Bytes& accepted_heartbeat) {
   if (state_.phase == Phase::kElected) {
     election_.reset();
     context_.view = state_.view;
+    crashed_nodes_ = state_.recently_crashed_nodes;
+    crash_time_ = context_.get_time();
+    search_progress_.start_round(get_round(state_.sequence), /*is_searching=*/false);
     prober_.update_tree();
     update_suspects();
     first_sequence_ = proposal_sequence_ = state_.sequence + 1;

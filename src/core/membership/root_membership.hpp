@@ -3,6 +3,7 @@
 
 #include "core/failover/election.hpp"
 #include "core/heartbeat/prober.hpp"
+#include "core/heartbeat/search_progress.hpp"
 #include "core/membership/bypass_policy.hpp"
 #include "core/membership/membership.hpp"
 
@@ -28,7 +29,7 @@ class RootMembership final : public Membership {
   IndexSet get_silent_nodes() const { return find_silent_nodes(membership::kRootTimeout); }
   // Those that have missed a round, except the ones that may only be hidden by such a parent.
   IndexSet get_suspects() const;
-  // The dead nodes, without those whose crash this root has seen.
+  // The dead nodes, without those that this root, or recently its predecessor, has seen crash.
   IndexSet get_unreachable_dead_nodes() const { return context_.view.dead_nodes - crashed_nodes_; }
   // The start of the last round that all of `nodes` have answered, if it is a recent one of this
   // root.
@@ -40,7 +41,9 @@ class RootMembership final : public Membership {
   void handle_probe_report(NodeIndex helper, const wire::MembershipProbeReport& message,
                            const Bytes& payload);
   bool is_current(membership::Ballot ballot, const membership::SequenceTable& answers) const;
-  void record_answers(const membership::SequenceTable& answers, const Bytes& accepted_heartbeat);
+  void record_search_progress(NodeIndex sender, const membership::SequenceTable& answers);
+  void record_answers(NodeIndex sender, const membership::SequenceTable& answers,
+                      const Bytes& accepted_heartbeat);
   void handle_refusals(const IndexSet& nodes, NodeIndex reporter);
   void count_votes(const Bytes& accepted_heartbeat);
   void commit_heartbeats();
@@ -61,6 +64,7 @@ class RootMembership final : public Membership {
   bool propose_deaths();
   bool publish_view(const IndexSet& bypassed_nodes, const IndexSet& newly_dead_nodes = {});
   IndexSet find_silent_nodes(Duration timeout) const;
+  IndexSet find_timed_out_nodes(Duration timeout) const;
   IndexSet get_starting_nodes() const;
   void fence_out(FencingReason reason);
 
@@ -70,9 +74,11 @@ class RootMembership final : public Membership {
   membership::Heartbeat state_;
   membership::Prober prober_{context_, links_};
   membership::BypassPolicy bypass_policy_{context_, state_};
+  membership::SearchProgress search_progress_;
   std::optional<failover::Election> election_;
   std::optional<membership::ExpiryTimer> lease_;  // in a resident tree
   bool is_starting_;
+  bool has_remote_nodes_;
   bool are_nodes_suspended_ = false;
   bool is_fenced_out_ = false;
   membership::Sequence first_sequence_ = 1;     // of the elected phase
@@ -82,6 +88,7 @@ class RootMembership final : public Membership {
   // Among the answers that have arrived since round_timer_ last ended a round or prolonged it.
   std::optional<membership::Sequence> newest_answered_sequence_;
   IndexSet crashed_nodes_;
+  TimePoint crash_time_;  // of the last addition to state_.recently_crashed_nodes
   IndexSet suspects_;
   membership::SequenceTable suspect_sequences_;  // the last round in which each was one
   std::multimap<membership::Sequence, std::function<void()>> commit_callbacks_;
@@ -91,9 +98,14 @@ class RootMembership final : public Membership {
   uint32_t urgent_heartbeat_count_ = 0;
   TimePoint round_time_;                                      // when the next round is due
   std::map<membership::Round, TimePoint> round_start_times_;  // for kLeaseDuration
+  Duration cpu_wait_time_{};                                  // at the last late round
   bool has_deferred_round_ = false;
   Timer round_timer_{context_.scheduler};
   Timer update_timer_{context_.scheduler};
+  // The heartbeat cancels the remaining dials of a PathSearch.
+  membership::Throttle path_throttle_{context_.scheduler, [this] {
+                                        if (!is_fenced_out_) send_extra_heartbeat();
+                                      }};
 };
 
 }  // namespace banyan

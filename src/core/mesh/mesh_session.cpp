@@ -288,6 +288,7 @@ void MeshSession::probe_relays(bool includes_root) {
     const auto relay = carrier_.select_relay(peer_, relay_cursor_);
     if (relay && (includes_root || *relay != kRootNode)) send_probe({.relay = *relay});
   }
+  if (const auto relay = carrier_.find_known_relay(peer_)) send_probe({.relay = *relay});
   const bool needs_root = carrier_.has_root_relayed() ||
                           silent_round_count_ >= get_silent_round_count_before_root(channel_);
   if (includes_root && needs_root && peer_ != kRootNode) send_probe({.relay = kRootNode});

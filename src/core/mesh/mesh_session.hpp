@@ -48,6 +48,8 @@ class MeshSession {
                                uint64_t sequence) = 0;
     // Returns the next candidate at or after `cursor` and advances it; nullopt if there is none.
     virtual std::optional<NodeIndex> select_relay(NodeIndex peer, uint32_t& cursor) const = 0;
+    // The relay through which heartbeats reach `peer` or this node, if they need one.
+    virtual std::optional<NodeIndex> find_known_relay(NodeIndex peer) const = 0;
     // Whether a peer's route to this node has recently led through the root.
     virtual bool has_root_relayed() const = 0;
     virtual void request_dial(NodeIndex peer, Channel channel) = 0;

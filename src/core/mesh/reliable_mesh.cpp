@@ -330,6 +330,14 @@ Frame ReliableMesh::wrap_frame(NodeIndex destination, const Frame& frame, uint64
                     encode_frame(frame));
 }
 
+std::optional<NodeIndex> ReliableMesh::find_known_relay(NodeIndex peer) const {
+  for (const NodeIndex node : {peer, get_self()}) {
+    const auto entry = known_relays_.find(node);
+    if (entry != known_relays_.end() && entry->second != peer) return entry->second;
+  }
+  return std::nullopt;
+}
+
 bool ReliableMesh::has_root_relayed() const {
   return root_relay_time_ && get_scheduler().get_time() - *root_relay_time_ < kRootRelayLifetime;
 }

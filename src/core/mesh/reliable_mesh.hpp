@@ -40,6 +40,10 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
     dial_request_sender_ = std::move(sender);
   }
   void handle_dial_request(const wire::MeshDialRequestT& request);
+  // By node: one that reaches it. Searches for a relay from or to that node always include it.
+  void set_known_relays(std::map<NodeIndex, NodeIndex> relays) {
+    known_relays_ = std::move(relays);
+  }
   uint64_t get_resent_frame_count() const { return resent_frame_count_; }
 
  private:
@@ -81,6 +85,7 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   void send_on_route(const MeshSession& session, MeshRoute route, Frame frame,
                      uint64_t sequence) override;
   std::optional<NodeIndex> select_relay(NodeIndex peer, uint32_t& cursor) const override;
+  std::optional<NodeIndex> find_known_relay(NodeIndex peer) const override;
   bool has_root_relayed() const override;
   void request_dial(NodeIndex peer, Channel channel) override;
   void count_resent_frames(uint64_t frame_count) override { resent_frame_count_ += frame_count; }
@@ -89,6 +94,7 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   std::map<std::pair<NodeIndex, Channel>, Session> sessions_;
   std::map<LinkId, Link> links_;
   Frame view_frame_;
+  std::map<NodeIndex, NodeIndex> known_relays_;
   std::function<void(const wire::MeshDialRequestT&)> dial_request_sender_;
   Timer stall_check_timer_{get_scheduler()};
   uint64_t resent_frame_count_ = 0;

@@ -196,6 +196,7 @@ class Daemon {
                process_.monitor.run_after_flush(&exit_with_failure);
              },
          .on_lease = [this](const membership::Lease& lease) { lease_.renew_lease(lease); },
+         .on_exit_deferred = [this](Duration delay) { watchdog_.set_kill_delay(delay); },
          .start_root =
              [this, table](const wire::CandidacyT& candidacy) {
                root_host_->start_root(*table, candidacy);

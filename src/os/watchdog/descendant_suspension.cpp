@@ -15,12 +15,14 @@ bool runs_own_executable(pid_t pid) {
   return std::filesystem::equivalent("/proc/self/exe", fmt::format("/proc/{}/exe", pid), error);
 }
 
-void DescendantSuspension::stop_descendants() {
+bool DescendantSuspension::stop_descendants() {
+  const size_t stopped_count = stopped_pids_.size();
   for (const pid_t pid : list_descendants()) {
     if (read_process_state(pid).letter == 'T' || runs_own_executable(pid)) continue;
     ::kill(pid, SIGSTOP);
     stopped_pids_.insert(pid);
   }
+  return stopped_pids_.size() > stopped_count;
 }
 
 void DescendantSuspension::continue_descendants() {

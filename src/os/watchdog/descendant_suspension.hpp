@@ -11,7 +11,8 @@ namespace banyan::os {
 class DescendantSuspension {
  public:
   // Repeat it, because processes may fork meanwhile, or be continued by others.
-  void stop_descendants();
+  // Returns whether it has stopped a process for the first time.
+  bool stop_descendants();
   // Only those that stop_descendants has found running.
   void continue_descendants();
 

@@ -23,14 +23,12 @@
 #include "os/process/process.hpp"
 #include "os/process/resources.hpp"
 #include "os/process/scheduler_signals.hpp"
+#include "os/scheduling/cpu_wait.hpp"
 #include "os/watchdog/descendant_suspension.hpp"
 #include "wire/job_end.hpp"
 
 namespace banyan::os {
 namespace {
-
-using SharedDeadline = std::atomic<Watchdog::Deadline>;
-static_assert(SharedDeadline::is_always_lock_free);
 
 // Ends a daemon that freezes before it has set a deadline.
 constexpr std::chrono::seconds kFirstDeadlineDelay{20};
@@ -127,49 +125,85 @@ FileDescriptor open_termination_signals() {
   return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
 }
 
-// No descendant runs without a lease. After a suspension of this process they are stopped while the
-// daemon gets time to renew it, and otherwise the node ends.
+struct SharedLease {
+  std::atomic<Watchdog::Deadline> deadline{std::chrono::steady_clock::now() + kFirstDeadlineDelay};
+  std::atomic<std::chrono::microseconds> kill_delay{};
+};
+static_assert(decltype(SharedLease::deadline)::is_always_lock_free);
+
+// No descendant runs without a lease. They are stopped while the daemon gets time to renew it:
+// after a suspension of this process, for its kill_delay, and while it waits for a CPU. Then the
+// node ends.
 class LeaseEnforcer {
  public:
-  explicit LeaseEnforcer(const SharedDeadline& deadline) : deadline_(deadline) {}
+  LeaseEnforcer(pid_t daemon_pid, const SharedLease& lease)
+      : daemon_pid_(daemon_pid), lease_(lease) {}
 
   // Returns the time until the next call, or nullopt if the node must end.
   std::optional<std::chrono::milliseconds> enforce_lease() {
-    constexpr std::chrono::milliseconds kRenewalPollInterval{10};
     // The clock is read first: a pause between the two reads must not expire an extended lease.
     const SuspensionGrace::Time now = get_time();
-    const Watchdog::Deadline::duration remaining_time = deadline_.load() - now;
+    const Watchdog::Deadline::duration remaining_time = lease_.deadline.load() - now;
     const bool has_grace = now < grace_.update_end_time(now);
     if (remaining_time.count() > 0) {
       suspension_.continue_descendants();
-      return std::chrono::ceil<std::chrono::milliseconds>(
-          std::min<Watchdog::Deadline::duration>(remaining_time, SuspensionGrace::kUpdateInterval));
+      expiry_cpu_time_.reset();
+      return get_timeout(remaining_time);
     }
-    if (!has_grace) return std::nullopt;
-    suspension_.stop_descendants();
-    return kRenewalPollInterval;
+    const bool has_stopped_process = suspension_.stop_descendants();
+    // A scheduler may continue the processes in any order.
+    if (has_grace) return kPollInterval;
+    // A daemon that has run since the first read has updated kill_delay.
+    if (now >= get_kill_time() && !is_daemon_starved() && now >= get_kill_time())
+      return std::nullopt;
+    if (has_stopped_process) return kPollInterval;  // it may have forked
+    // The polls of many watchdogs must not keep a machine overloaded.
+    const auto overdue_time = now - lease_.deadline.load();
+    return get_timeout(std::max(
+        {get_kill_time() - now, overdue_time / 2, Watchdog::Deadline::duration(kPollInterval)}));
   }
 
  private:
+  static constexpr std::chrono::milliseconds kPollInterval{10};
+
   static SuspensionGrace::Time get_time() {
     return std::chrono::floor<std::chrono::microseconds>(std::chrono::steady_clock::now());
   }
 
-  const SharedDeadline& deadline_;
+  static std::chrono::milliseconds get_timeout(Watchdog::Deadline::duration delay) {
+    return std::chrono::ceil<std::chrono::milliseconds>(
+        std::min<Watchdog::Deadline::duration>(delay, SuspensionGrace::kUpdateInterval));
+  }
+
+  Watchdog::Deadline get_kill_time() const {
+    return lease_.deadline.load() + lease_.kill_delay.load() + kPollInterval;
+  }
+
+  // One that has had kMaxCpuTime since the first call without exiting is looping.
+  bool is_daemon_starved() {
+    constexpr std::chrono::seconds kMaxCpuTime{1};
+    const std::chrono::microseconds cpu_time = read_cpu_time(daemon_pid_);
+    if (!expiry_cpu_time_) expiry_cpu_time_ = cpu_time;
+    return cpu_time < *expiry_cpu_time_ + kMaxCpuTime && has_runnable_thread(daemon_pid_);
+  }
+
+  pid_t daemon_pid_;
+  const SharedLease& lease_;
   SuspensionGrace grace_{get_time()};
+  std::optional<std::chrono::microseconds> expiry_cpu_time_;  // of the daemon
   DescendantSuspension suspension_;
 };
 
-// Returns when the daemon has exited, `deadline` has passed or a termination signal has arrived.
+// Returns when the daemon has exited, `lease` has ended or a termination signal has arrived.
 // Exits on kDismiss.
-void supervise_daemon(pid_t daemon_pid, int socket, const SharedDeadline& deadline) {
+void supervise_daemon(pid_t daemon_pid, int socket, const SharedLease& lease) {
   const auto daemon = open_pidfd(daemon_pid);
   const auto signals = open_termination_signals();
   if (!daemon || !signals) return;
   std::array<pollfd, 3> events{
       {{daemon.get(), POLLIN, 0}, {signals.get(), POLLIN, 0}, {socket, POLLIN, 0}}};
   auto& [daemon_event, signal_event, socket_event] = events;
-  LeaseEnforcer enforcer(deadline);
+  LeaseEnforcer enforcer(daemon_pid, lease);
   while (const auto timeout = enforcer.enforce_lease()) {
     if (::poll(events.data(), events.size(), static_cast<int>(timeout->count())) <= 0) continue;
     if (daemon_event.revents != 0 || signal_event.revents != 0) return;
@@ -193,12 +227,12 @@ void clean_up_node() {
 struct Watchdog::SharedState {
   // After the lease's expiry nobody waits for a message, and the network has probably failed.
   void report_exit() const {
-    if (!are_exit_messages_suppressed && std::chrono::steady_clock::now() < deadline.load()) {
+    if (!are_exit_messages_suppressed && std::chrono::steady_clock::now() < lease.deadline.load()) {
       send_exit_messages(exit_messages);
     }
   }
 
-  SharedDeadline deadline{std::chrono::steady_clock::now() + kFirstDeadlineDelay};
+  SharedLease lease;
   std::atomic<bool> are_exit_messages_suppressed = false;
   ExitMessages exit_messages;  // if the daemon is killed during an update, one may be invalid
 };
@@ -247,7 +281,7 @@ Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket, bool is_armed) {
     starter_socket.reset();
     daemon_end.reset();
     ::prctl(PR_SET_NAME, "banyan-watchdog");
-    supervise_daemon(pid, watchdog_end.get(), shared_state->deadline);
+    supervise_daemon(pid, watchdog_end.get(), shared_state->lease);
     clean_up_node();
     shared_state->report_exit();
     ::_exit(EXIT_SUCCESS);
@@ -284,9 +318,15 @@ void Watchdog::become_subreapers() {
 
 void Watchdog::extend_lease(Deadline deadline) {
   // The watchdog sleeps until the deadline that it last read, then reads it again.
-  if (deadline < shared_state_->deadline.exchange(deadline)) {
+  const Deadline old_deadline = shared_state_->lease.deadline.exchange(deadline);
+  const Deadline now = std::chrono::steady_clock::now();
+  if (deadline < old_deadline || (old_deadline < now && now < deadline)) {
     send_request(watchdog_socket_.get(), Request::kReloadDeadline);
   }
+}
+
+void Watchdog::set_kill_delay(std::chrono::microseconds delay) {
+  shared_state_->lease.kill_delay = delay;
 }
 
 void Watchdog::set_exit_messages(const ExitMessages& messages) {

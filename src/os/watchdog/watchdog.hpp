@@ -3,8 +3,9 @@
 //   starter     what the spawner executed. Waits for release_starter, then exits, which ends ssh.
 //   watchdog    leads a new session and outlives the starter. When the daemon exits, the
 //    |          lease expires, or on SIGTERM, SIGINT or SIGHUP, it kills all descendants and exits.
-//    |          Inside a Slurm job it ignores these signals. If it was suspended itself, it
-//    |          stops the ranks at the expiry, and continues them if the lease is renewed in time.
+//    |          Inside a Slurm job it ignores these signals. If it was suspended itself, or the
+//    |          daemon has waited for a CPU, it stops the ranks at the expiry, and continues them
+//    if |          the lease is renewed in time.
 //    `- daemon  kills its descendants on its own way out too, in case the watchdog is dead.
 //
 // The watchdog's and the daemon's stdin, stdout and stderr are /dev/null. If one of the two is
@@ -62,8 +63,10 @@ class Watchdog {
   // Returns once the daemon and the watchdog (unless it is dead) are both subreapers.
   void become_subreapers();
   // Replaces the deadline, also by an earlier one. The first is 20 s after the start.
-  // Thread-safe and non-blocking; moving the deadline forward makes no system call.
+  // Thread-safe and non-blocking; extending an unexpired lease makes no system call.
   void extend_lease(Deadline deadline);
+  // For this long after the deadline, the descendants are only stopped. Thread-safe.
+  void set_kill_delay(std::chrono::microseconds delay);
   // Replaces what the watchdog sends after it has killed all descendants, unless the lease has
   // expired. Non-blocking, and for one thread.
   void set_exit_messages(const ExitMessages& messages);

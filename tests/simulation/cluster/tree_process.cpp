@@ -72,6 +72,9 @@ Mesh& TreeProcess::join_mesh(const std::shared_ptr<const NodeTable>& table,
   callbacks.on_view = [this](const View& view) {
     main_loop_.schedule_task({}, [this, view] { mesh_->install_view(view); });
   };
+  callbacks.on_relays = [this](const membership::RelayMap& relays) {
+    main_loop_.schedule_task({}, [this, relays] { mesh_->set_known_relays(relays); });
+  };
   callbacks.on_dial_request = [this](const wire::MeshDialRequestT& request) {
     main_loop_.schedule_task({}, [this, request] { mesh_->handle_dial_request(request); });
   };

@@ -25,6 +25,7 @@ std::string describe_fault(const Fault& fault) {
                               "black out",
                               "blackhole between",
                               "blackhole one way between",
+                              "leave the higher only the path between",
                               "reset the links of",
                               "delay packets",
                               "kill the launcher"};
@@ -115,6 +116,7 @@ void FaultInjector::apply_fault(const Fault& fault) {
       return;
     case kBlackhole:
     case kBlackholeOneWay:
+    case kSingleRelay:
       suspend_targets(fault);
       return;
     case kResetLinks:
@@ -253,6 +255,9 @@ FaultInjector::Paths FaultInjector::get_blocked_paths(const Fault& fault) {
     const NodeIndex end = fault.targets.to_vector().at(context_.network.draw_integer(2));
     outside = get_process_indexes(IndexSet::from_indexes({end}));
     inside = inside - outside;
+  }
+  if (fault.kind == kSingleRelay) {
+    inside = get_process_indexes(IndexSet::from_indexes({fault.targets.to_vector().back()}));
   }
   if (fault.kind == kBlockInbound) return {{outside, inside}};
   if (fault.kind == kBlockOutbound || fault.kind == kBlackholeOneWay) return {{inside, outside}};

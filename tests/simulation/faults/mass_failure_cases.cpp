@@ -52,6 +52,9 @@ std::map<std::string, Case> make_mass_failure_cases() {
     add_fault_after_fence(builder, kind,
                           select_share(builder, 10 + builder.random.draw_integer(81)));
   };
+  cases["single-relay"] = [](Builder& builder) {
+    if (builder.scenario.node_count >= 2) builder.add_fault(kSingleRelay, builder.draw_nodes(2));
+  };
   return cases;
 }
 

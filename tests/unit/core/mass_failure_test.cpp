@@ -107,6 +107,63 @@ TEST(ResidentMassFailureTest, SurvivorsOutlastABlackoutAtAnyMoment) {
   }
 }
 
+// The delay is that of a first contact with about 120 new peers on the test VMs.
+TEST(SlowMassFailureTest, SurvivorsOutlastABlackoutAtAnyMomentOfTheSearch) {
+  for (const auto& [is_resident, failed_count] : {std::pair{false, 900U}, std::pair{true, 490U}}) {
+    for (Duration delay = 100ms; delay < 2500ms; delay += 400ms) {
+      SCOPED_TRACE(testing::Message() << failed_count << " nodes, " << delay / 1ms << " ms");
+      MembershipCluster cluster(/*node_count=*/1000, kRadix, /*seed=*/1, is_resident);
+      cluster.start_all();
+      cluster.get_network().get_conditions().connect_delay = 550ms;
+      const IndexSet nodes = select_nodes(cluster, Pattern::kRandom, failed_count);
+      const TimePoint failure_time = cluster.get_time();
+      inject_fault(cluster, Fault::kFreeze, nodes);
+      cluster.run_for(delay);
+      cluster.get_network().block_all();
+      cluster.run_for(3s);
+      cluster.get_network().heal_partitions();
+      cluster.run_for(9s - delay);
+      expect_only_deaths(cluster, nodes);
+      EXPECT_LT((cluster.get_detection_time(nodes) - failure_time) / 1ms, 9000);
+    }
+  }
+}
+
+using PathSearchTest = testing::TestWithParam<uint32_t>;
+
+TEST_P(PathSearchTest, NodeThatOneOtherReachesSurvives) {
+  const uint32_t node_count = GetParam();
+  MembershipCluster cluster(node_count, kRadix, /*seed=*/1, /*is_resident=*/true);
+  cluster.start_all();
+  cluster.get_network().get_conditions().costs.emplace();
+  // Each has another relay, and those have all turns.
+  for (NodeIndex index = 0; index < 12; ++index) {
+    const auto nodes = IndexSet::from_indexes({node_count - 1 - index * (node_count / 40)});
+    const auto relay = IndexSet::from_indexes({node_count / 2 + index});
+    cluster.get_network().partition(nodes, IndexSet({0, node_count + 1}) - nodes - relay);
+  }
+  cluster.run_for(9s);
+  expect_only_deaths(cluster, {});
+}
+
+TEST_P(PathSearchTest, NodeThatReturnsFromTheLongestOutageMeetsFewHandshakes) {
+  MembershipCluster cluster(GetParam(), kRadix, /*seed=*/1, /*is_resident=*/true);
+  cluster.start_all();
+  cluster.get_network().get_conditions().costs.emplace();
+  const NodeIndex node = GetParam() - 1;
+  cluster.get_network().isolate_process(node);
+  cluster.run_for(membership::kMaxOutage + membership::kArpInterval);
+  cluster.get_network().heal_partitions();
+  cluster.run_for(2s);
+  expect_only_deaths(cluster, {});
+  const uint64_t link_count = cluster.get_process(node).get_counters().links_accepted;
+  RecordProperty("accepted_link_count", static_cast<int>(link_count));
+  EXPECT_LE(link_count, 256);
+}
+
+INSTANTIATE_TEST_SUITE_P(Large, PathSearchTest, testing::Values(2000));
+INSTANTIATE_TEST_SUITE_P(LargestTree, PathSearchTest, testing::Values(16000));
+
 TEST(ResidentMassFailureTest, PauseOfTheRootMakesFewNodesDial) {
   constexpr uint32_t kNodeCount = 2000;
   MembershipCluster cluster(kNodeCount, kRadix, /*seed=*/1, /*is_resident=*/true);

@@ -14,15 +14,19 @@ void expect_no_death(MembershipCluster& cluster) {
   EXPECT_EQ(cluster.get_violations(), std::vector<std::string>());
 }
 
-// Each node waits up to 0.5 s for a CPU, and then runs for 1 ms.
-void run_with_overload(MembershipCluster& cluster, Duration duration) {
+// Each of `nodes`, which may include kRootNode, waits up to `max_wait_time` for a CPU, and then
+// runs for 1 ms.
+void run_with_overload(MembershipCluster& cluster, const std::vector<NodeIndex>& nodes,
+                       Duration max_wait_time, Duration duration) {
   for (const TimePoint end_time = cluster.get_time() + duration; cluster.get_time() < end_time;) {
-    std::vector<NodeIndex> running_nodes = cluster.get_all_nodes().to_vector();
+    std::vector<NodeIndex> running_nodes = nodes;
     std::erase_if(running_nodes,
                   [&](NodeIndex node) { return cluster.get_process(node).is_paused(); });
     cluster.run_for(1ms);
     for (const NodeIndex node : running_nodes) {
-      cluster.get_process(node).pause_for(cluster.get_network().draw_duration(500ms));
+      const Duration wait_time = cluster.get_network().draw_duration(max_wait_time);
+      cluster.get_process(node).pause_for(wait_time);
+      cluster.get_member(node).cpu_wait_time += wait_time;
     }
   }
 }
@@ -34,7 +38,7 @@ TEST_P(ResidentMembershipTest, OverloadStartsFewCandidates) {
   MembershipCluster cluster(kNodeCount, 8, GetParam(), /*is_resident=*/true);
   cluster.start_all();
   cluster.get_process(kRootNode).pause_for(2s);
-  run_with_overload(cluster, 2s);
+  run_with_overload(cluster, cluster.get_all_nodes().to_vector(), 500ms, 2s);
   cluster.run_for(2s);
   uint32_t candidate_count = 0;
   for (NodeIndex node = 0; node < kNodeCount; ++node) {
@@ -43,6 +47,43 @@ TEST_P(ResidentMembershipTest, OverloadStartsFewCandidates) {
   EXPECT_LE(candidate_count, 8);
   EXPECT_LE(cluster.sum_counter(&ProcessCounters::links_opened), 8 * kNodeCount);
   expect_no_death(cluster);
+}
+
+TEST_P(ResidentMembershipTest, OverloadOfAllProcessesCausesNoDeath) {
+  for (const bool is_resident : {false, true}) {
+    for (const Duration max_wait_time : {300ms, 1000ms, 2000ms, 4000ms}) {
+      SCOPED_TRACE(max_wait_time / 1ms);
+      MembershipCluster cluster(100, 8, GetParam(), is_resident);
+      cluster.start_all();
+      std::vector<NodeIndex> nodes = cluster.get_all_nodes().to_vector();
+      nodes.push_back(kRootNode);
+      run_with_overload(cluster, nodes, max_wait_time, 40s);
+      cluster.run_for(15s);
+      expect_no_death(cluster);
+    }
+  }
+}
+
+// The kernel makes a process wait in proportion to the CPU time that it has used.
+TEST_P(ResidentMembershipTest, OverloadOfTheRootAloneCausesNoDeath) {
+  for (const bool is_resident : {false, true}) {
+    MembershipCluster cluster(100, 8, GetParam(), is_resident);
+    cluster.start_all();
+    run_with_overload(cluster, {kRootNode}, 6s, 40s);
+    cluster.run_for(15s);
+    expect_no_death(cluster);
+  }
+}
+
+TEST_P(ResidentMembershipTest, OverloadedNodeWithoutARootEndsOnceItHasHadTheCpuForALease) {
+  MembershipCluster cluster(4, 8, GetParam());
+  cluster.start_all();
+  cluster.get_process(kRootNode).lose_machine();
+  run_with_overload(cluster, {0}, 1s, 5s);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_fenced_nodes(), IndexSet({1, 4}));
+  cluster.run_for(cluster.get_member(0).cpu_wait_time);
+  EXPECT_EQ(cluster.get_fenced_nodes(), cluster.get_all_nodes());
 }
 
 TEST_P(ResidentMembershipTest, TwoNodesThatRejectEachOtherOutlastAPauseOfTheRoot) {

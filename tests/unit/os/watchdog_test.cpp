@@ -182,5 +182,32 @@ TEST_F(WatchdogTest, KillsTheNodeOnlyWhenTheLastDeadlinePasses) {
   EXPECT_GE(steady_clock::now() - start_time, seconds(2));
 }
 
+TEST_F(WatchdogTest, StopsDescendantsDuringTheKillDelayAndContinuesThemAtARenewal) {
+  const int exit_status = run_starter([](Watchdog& watchdog) {
+    watchdog.become_subreapers();
+    const Process rank = spawn_process({.executable = "/bin/sleep", .arguments = {"sleep", "60"}});
+    const auto wait_for_state = [&](int state) {
+      siginfo_t info{};
+      return ::waitid(P_PID, rank.get_pid(), &info, state) == 0;
+    };
+    watchdog.set_kill_delay(seconds(20));
+    watchdog.extend_lease(steady_clock::now());
+    const bool has_stopped = wait_for_state(WSTOPPED);
+    watchdog.extend_lease(steady_clock::now() + seconds(20));
+    watchdog.release_starter(has_stopped && wait_for_state(WCONTINUED) ? 0 : 1);
+  });
+  EXPECT_EQ(exit_status, 0);
+}
+
+TEST_F(WatchdogTest, KillsADaemonThatLoopsAfterItsDeadline) {
+  start_node(kSetsidScript, [](Watchdog& watchdog) {
+    watchdog.extend_lease(steady_clock::now());
+    const auto end_time = steady_clock::now() + seconds(60);
+    while (steady_clock::now() < end_time) {
+    }
+  });
+  EXPECT_TRUE(wait_until_node_is_gone(seconds(30)));
+}
+
 }  // namespace
 }  // namespace banyan::os

@@ -17,6 +17,7 @@ class SimulatedBackup {
   // The transport of a node that runs on `scheduler`.
   Transport& add_transport(Scheduler& scheduler) { return ends_.emplace_back(*this, scheduler); }
   const BackupServer& get_server() const { return server_; }
+  size_t get_link_count() const { return node_ends_.size(); }
   uint64_t get_sent_bytes() const { return server_end_.sent_bytes; }
   // Drops every frame from now on, or no further one.
   void set_silent(bool is_silent) { is_silent_ = is_silent; }

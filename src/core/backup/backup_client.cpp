@@ -13,15 +13,10 @@ constexpr Duration kDialIntervalPerNode = 200us;
 constexpr Duration kMinRedialDelay = 50ms;
 constexpr uint32_t kMaxRedialDoublingCount = 4;
 
-Duration get_dial_offset(const Job& job, NodeIndex self) {
-  return kDialIntervalPerNode * job.map.get_job_node_index(self);
-}
-
 }  // namespace
 
-BackupClient::BackupClient(Scheduler& scheduler, Transport* transport, NodeIndex self,
-                           Callbacks callbacks)
-    : scheduler_(scheduler), transport_(transport), self_(self), callbacks_(std::move(callbacks)) {
+BackupClient::BackupClient(Scheduler& scheduler, Transport* transport, Callbacks callbacks)
+    : scheduler_(scheduler), transport_(transport), callbacks_(std::move(callbacks)) {
   dispatcher_.add_handler<wire::BackupGrantT>(std::bind_front(&BackupClient::handle_grant, this));
   dispatcher_.add_handler<wire::BackupReceiptT>(
       std::bind_front(&BackupClient::handle_receipt, this));
@@ -35,10 +30,10 @@ BackupClient::~BackupClient() {
   if (transport_ != nullptr) transport_->set_handler(nullptr);
 }
 
-void BackupClient::add_job(const Job& job, const JobStore& store) {
-  if (job.spec.backup && transport_ != nullptr) {
-    sessions_.try_emplace(job.id, scheduler_, job, store);
-  }
+void BackupClient::add_job(const Job& job, const JobStore& store, NodeIndex self) {
+  if (!job.spec.backup || transport_ == nullptr) return;
+  Session& session = sessions_.try_emplace(job.id, scheduler_, job, store).first->second;
+  session.dial_offset = kDialIntervalPerNode * job.map.get_job_node_index(self);
 }
 
 void BackupClient::remove_job(JobId job_id) {
@@ -50,10 +45,10 @@ void BackupClient::remove_job(JobId job_id) {
   job_ids_.erase(link);
 }
 
-void BackupClient::open_link(JobId job_id) {
+void BackupClient::open_link(JobId job_id, uint32_t gateway_index) {
   const auto entry = sessions_.find(job_id);
   if (entry != sessions_.end()) {
-    schedule_dial(entry->second, get_dial_offset(entry->second.job, self_));
+    schedule_dial(entry->second, kDialIntervalPerNode * gateway_index);
   }
 }
 
@@ -67,33 +62,39 @@ bool BackupClient::can_read(JobId job_id) const {
   return entry != sessions_.end() && entry->second.silence < kSilenceTimeout;
 }
 
-void BackupClient::start_upload(const FenceId& id, std::span<const StoredSlice> slices) {
-  if (!can_upload(id.job_id)) return;
+void BackupClient::start_upload(const FenceId& id, NodeIndex owner,
+                                std::span<const StoredSlice> slices) {
+  if (!can_upload(id.job_id) || slices.empty()) return;
   Session& session = sessions_.at(id.job_id);
-  const UploadState state = slices.empty() ? UploadState::kStored : UploadState::kPending;
-  if (!session.upload_states.emplace(id, state).second || slices.empty()) return;
+  const UploadKey key{id, owner};
+  if (session.stored_owners[id].contains(owner) || session.pending_uploads.contains(key)) return;
   start_waiting(session);
   size_t byte_count = 0;
   for (const StoredSlice& stored : slices) byte_count += stored.slice.size();
-  Contribution& contribution = session.pending_uploads[id].contribution;
+  Contribution& contribution = session.pending_uploads[key].contribution;
   contribution = {{slices.begin(), slices.end()},
                   static_cast<uint32_t>(slices.size()),
                   static_cast<uint32_t>(byte_count / slices.size())};
-  if (session.link != 0) send_offer(session, id, contribution);
+  if (session.link != 0) send_offer(session, key, contribution);
 }
 
-UploadState BackupClient::get_upload_state(const FenceId& id) const {
+UploadState BackupClient::get_upload_state(const FenceId& id, const IndexSet& owners) const {
+  if (owners.empty()) return UploadState::kStored;
   const auto session = sessions_.find(id.job_id);
   if (session == sessions_.end()) return UploadState::kFailed;
-  const auto entry = session->second.upload_states.find(id);
-  return entry == session->second.upload_states.end() ? UploadState::kFailed : entry->second;
+  const auto entry = session->second.stored_owners.find(id);
+  if (entry != session->second.stored_owners.end() && entry->second.contains(owners)) {
+    return UploadState::kStored;
+  }
+  return session->second.can_upload ? UploadState::kPending : UploadState::kFailed;
 }
 
-void BackupClient::erase_upload(const FenceId& id) {
+void BackupClient::erase_uploads(const FenceId& id) {
   const auto entry = sessions_.find(id.job_id);
   if (entry == sessions_.end()) return;
-  entry->second.upload_states.erase(id);
-  entry->second.pending_uploads.erase(id);
+  entry->second.stored_owners.erase(id);
+  auto& uploads = entry->second.pending_uploads;
+  uploads.erase(uploads.lower_bound({id, 0}), uploads.upper_bound({id, kRootNode}));
 }
 
 void BackupClient::request_records(const FenceId& id, NodeIndex owner, Rank rank) {
@@ -127,13 +128,14 @@ void BackupClient::queue_request(Session& session, const Request& request) {
   });
 }
 
-void BackupClient::send_offer(const Session& session, const FenceId& id,
+void BackupClient::send_offer(const Session& session, const UploadKey& key,
                               const Contribution& contribution) {
+  const auto& [id, owner] = key;
   transport_->send_frame(
       session.link, make_frame(wire::BackupOfferT{
                         .id = encode_fence_id(id),
                         .rank_count = session.job.map.get_rank_count(),
-                        .contribution = contribution.get_prefix(self_, contribution.slice_count)}));
+                        .contribution = contribution.get_prefix(owner, contribution.slice_count)}));
 }
 
 void BackupClient::start_waiting(Session& session) {
@@ -160,8 +162,7 @@ void BackupClient::record_progress(Session& session) {
 void BackupClient::fail_uploads(Session& session) const {
   session.can_upload = false;
   const auto uploads = std::exchange(session.pending_uploads, {});
-  for (const auto& [id, upload] : uploads) session.upload_states[id] = UploadState::kFailed;
-  for (const auto& [id, upload] : uploads) callbacks_.on_upload_ended(id);
+  for (const auto& [key, upload] : uploads) callbacks_.on_upload_ended(key.first);
 }
 
 void BackupClient::schedule_dial(Session& session, Duration delay) {
@@ -173,8 +174,8 @@ void BackupClient::dial_backup(Session& session) {
   const wire::BackupLocationT& location = *session.job.spec.backup;
   session.link = transport_->open_link(*location.endpoint, location.incarnation);
   job_ids_.emplace(session.link, session.job.id);
-  for (const auto& [id, upload] : session.pending_uploads) {
-    send_offer(session, id, upload.contribution);
+  for (const auto& [key, upload] : session.pending_uploads) {
+    send_offer(session, key, upload.contribution);
   }
   for (auto& [request, reply_count] : session.reply_counts) {
     reply_count = 1;
@@ -192,7 +193,7 @@ void BackupClient::on_link_closed(LinkId link, CloseReason reason, const std::st
   if (!session.is_waiting()) return;
   const Duration delay =
       kMinRedialDelay * (1 << std::min(session.failure_count++, kMaxRedialDoublingCount));
-  schedule_dial(session, delay + get_dial_offset(session.job, self_) % delay);
+  schedule_dial(session, delay + session.dial_offset % delay);
 }
 
 void BackupClient::on_frame(LinkId link, const Frame& frame) {
@@ -203,15 +204,15 @@ void BackupClient::on_frame(LinkId link, const Frame& frame) {
 // A grant that a new link repeats is no progress: that link may again lose all large segments.
 void BackupClient::handle_grant(Session& session, const wire::BackupGrantT& grant) {
   const FenceId id = decode_fence_id(grant.id);
-  const auto entry = session.pending_uploads.find(id);
+  const auto entry = session.pending_uploads.find({id, grant.slices.owner()});
   if (entry == session.pending_uploads.end()) return;
   auto& [contribution, granted_count] = entry->second;
   const uint32_t end = std::min(grant.slices.end(), contribution.slice_count);
   if (end == 0 || end > granted_count) record_progress(session);
   granted_count = std::max(granted_count, end);
   for (uint32_t index = grant.slices.first(); index < end; ++index) {
-    transport_->send_frame(session.link,
-                           make_slice_frame(session.store, id, self_, contribution, index));
+    transport_->send_frame(session.link, make_slice_frame(session.store, id, grant.slices.owner(),
+                                                          contribution, index));
   }
 }
 
@@ -220,8 +221,8 @@ void BackupClient::handle_receipt(Session& session, const wire::BackupReceiptT& 
   record_progress(session);
   if (!receipt.is_stored) {
     fail_uploads(session);
-  } else if (session.pending_uploads.erase(id) > 0) {
-    session.upload_states[id] = UploadState::kStored;
+  } else if (session.pending_uploads.erase({id, receipt.owner}) > 0) {
+    session.stored_owners[id].insert(receipt.owner);
     callbacks_.on_upload_ended(id);
   }
 }

@@ -1,4 +1,5 @@
-// A node's links to the backups of its jobs (backup_server.hpp), one per job.
+// A node's links to the backups of its jobs (backup_server.hpp), one per job. A gateway uploads the
+// contributions of its group (stream_layout.hpp), so other nodes connect only to read.
 //
 // A link that closes is dialed again while anything is unanswered, and the new one repeats those
 // offers and requests. A backup that makes no progress for kSilenceTimeout is silent. The job's
@@ -31,34 +32,34 @@ class BackupClient : private LinkHandler {
   };
 
   // Becomes the handler of `transport`. If that is null, no job has a backup.
-  BackupClient(Scheduler& scheduler, Transport* transport, NodeIndex self, Callbacks callbacks);
+  BackupClient(Scheduler& scheduler, Transport* transport, Callbacks callbacks);
   BackupClient(const BackupClient&) = delete;
   BackupClient& operator=(const BackupClient&) = delete;
   ~BackupClient() override;
 
-  // Ignores a job without a backup. Both arguments must stay valid until remove_job.
-  void add_job(const Job& job, const JobStore& store);
+  // Ignores a job without a backup. `job` and `store` must stay valid until remove_job.
+  void add_job(const Job& job, const JobStore& store, NodeIndex self);
   // Lets the backup free the job's tables.
   void remove_job(JobId job_id);
-  // Connects ahead of the first upload.
-  void open_link(JobId job_id);
+  // Connects ahead of the first upload, after the gateways with a lower gateway_index.
+  void open_link(JobId job_id, uint32_t gateway_index);
   bool can_upload(JobId job_id) const;
-  // Pending uploads continue.
   void disable_uploads(JobId job_id) { sessions_.at(job_id).can_upload = false; }
   // Whether the job has a backup that is not silent.
   bool can_read(JobId job_id) const;
 
   // Ignores a repeated call.
-  void start_upload(const FenceId& id, std::span<const StoredSlice> slices);
-  // After start_upload.
-  UploadState get_upload_state(const FenceId& id) const;
-  void erase_upload(const FenceId& id);
+  void start_upload(const FenceId& id, NodeIndex owner, std::span<const StoredSlice> slices);
+  // An upload that has not started is pending.
+  UploadState get_upload_state(const FenceId& id, const IndexSet& owners) const;
+  void erase_uploads(const FenceId& id);
 
   // The fence `id` has succeeded with this backup, and `owner` has contributed to it.
   void request_records(const FenceId& id, NodeIndex owner, Rank rank);
   void request_contribution(const FenceId& id, NodeIndex owner);
 
  private:
+  using UploadKey = std::pair<FenceId, NodeIndex>;  // with the owner
   struct Upload {
     Contribution contribution;
     uint32_t granted_count = 0;  // the most on any link
@@ -88,9 +89,10 @@ class BackupClient : private LinkHandler {
     LinkId link = 0;
     uint32_t failure_count = 0;  // of links, since the last progress
     bool can_upload = true;
-    Duration silence{};  // counted in runs of silence_timer, so a pause of this node adds one
-    std::map<FenceId, Upload> pending_uploads;
-    std::map<FenceId, UploadState> upload_states;
+    Duration dial_offset{};  // spreads the nodes' dials
+    Duration silence{};      // counted in runs of silence_timer, so a pause of this node adds one
+    std::map<UploadKey, Upload> pending_uploads;
+    std::map<FenceId, IndexSet> stored_owners;
     std::map<Request, uint32_t> reply_counts;  // that are outstanding
     std::map<FenceId, wire::BackupRequestT> unsent_requests;
     Timer dial_timer;
@@ -115,13 +117,12 @@ class BackupClient : private LinkHandler {
   void fail_uploads(Session& session) const;
   void schedule_dial(Session& session, Duration delay);
   void dial_backup(Session& session);
-  void send_offer(const Session& session, const FenceId& id, const Contribution& contribution);
+  void send_offer(const Session& session, const UploadKey& key, const Contribution& contribution);
   void add_request(const Request& request);
   void queue_request(Session& session, const Request& request);
 
   Scheduler& scheduler_;
   Transport* transport_;
-  NodeIndex self_;
   Callbacks callbacks_;
   Dispatcher<Session&> dispatcher_;
   std::map<JobId, Session> sessions_;

@@ -69,9 +69,9 @@ void BackupServer::on_link_closed(LinkId link, CloseReason /*reason*/,
 }
 
 void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
-  const UploadKey key{link, decode_fence_id(offer.id)};
-  const FenceId& id = key.second;
+  const FenceId id = decode_fence_id(offer.id);
   const NodeIndex owner = offer.contribution.owner();
+  const UploadKey key{link, id, owner};
   if (released_jobs_.contains(id.job_id) || owner >= kMaxNodeCount) return;
   JobBackup& job = jobs_[id.job_id];
   if (!job.store && offer.rank_count == spare_rank_count_) job.store = take_spare_store();
@@ -91,18 +91,19 @@ void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
     end_upload(key, /*is_stored=*/true);
     return;
   }
-  uploads_[key] = {owner, static_cast<uint32_t>(contribution.slices.size())};
+  uploads_[key] = static_cast<uint32_t>(contribution.slices.size());
   queued_uploads_.push_back(key);
   window_timer_.start_unless_pending(kWindowInterval, [this] { update_window(); });
 }
 
 void BackupServer::handle_chunk(LinkId link, const wire::TransferChunkT& chunk,
                                 const Frame& frame) {
-  const UploadKey key{link, decode_fence_id(chunk.id)};
+  if (chunk.slices.size() != 1 || chunk.prefixes.size() != 1) return;
+  const UploadKey key{link, decode_fence_id(chunk.id), chunk.prefixes.front().owner()};
   const auto upload = uploads_.find(key);
-  if (upload == uploads_.end() || chunk.slices.size() != 1 || chunk.prefixes.size() != 1) return;
-  JobBackup& job = jobs_.at(key.second.job_id);
-  Contribution& contribution = job.contributions[key.second][upload->second.owner];
+  if (upload == uploads_.end()) return;
+  JobBackup& job = jobs_.at(key.id.job_id);
+  Contribution& contribution = job.contributions[key.id][key.owner];
   granted_bytes_ -= std::min<size_t>(granted_bytes_, contribution.mean_slice_size);
   interval_bytes_ += frame.payload.size();
   const uint32_t held_count = chunk.prefixes.front().held_count();
@@ -119,23 +120,24 @@ void BackupServer::handle_chunk(LinkId link, const wire::TransferChunkT& chunk,
   }
   if (contribution.is_complete()) {
     end_upload(key, /*is_stored=*/true);
-  } else if (held_count == upload->second.granted_count) {
+  } else if (held_count == upload->second) {
     queued_uploads_.push_front(key);
   }
 }
 
 void BackupServer::end_upload(const UploadKey& key, bool is_stored) {
   uploads_.erase(key);
-  transport_.send_frame(key.first, make_frame(wire::BackupReceiptT{
-                                       .id = encode_fence_id(key.second), .is_stored = is_stored}));
+  transport_.send_frame(
+      key.link, make_frame(wire::BackupReceiptT{
+                    .id = encode_fence_id(key.id), .owner = key.owner, .is_stored = is_stored}));
 }
 
 void BackupServer::grant_slices() {
   for (; !queued_uploads_.empty() && granted_bytes_ < window_bytes_; queued_uploads_.pop_front()) {
     const auto entry = uploads_.find(queued_uploads_.front());
     if (entry == uploads_.end()) continue;
-    const auto& [link, id] = entry->first;
-    auto& [owner, granted_count] = entry->second;
+    const auto& [link, id, owner] = entry->first;
+    uint32_t& granted_count = entry->second;
     const Contribution& contribution = jobs_.at(id.job_id).contributions[id][owner];
     const uint32_t count =
         std::min<size_t>(contribution.slice_count - granted_count,
@@ -157,8 +159,9 @@ void BackupServer::update_window() {
   }
   grant_slices();
   if (++interval_count_ % kIntervalsPerEmptyGrant == 0) {
-    for (const auto& [link, id] : queued_uploads_) {
-      transport_.send_frame(link, make_frame(wire::BackupGrantT{.id = encode_fence_id(id)}));
+    for (const auto& [link, id, owner] : queued_uploads_) {
+      transport_.send_frame(
+          link, make_frame(wire::BackupGrantT{.id = encode_fence_id(id), .slices = {owner, 0, 0}}));
     }
   }
   if (!uploads_.empty()) window_timer_.start(kWindowInterval, [this] { update_window(); });
@@ -199,7 +202,7 @@ void BackupServer::handle_request(LinkId link, const wire::BackupRequestT& reque
 
 void BackupServer::handle_release(JobId job_id) {
   if (!released_jobs_.insert(job_id).second) return;
-  std::erase_if(uploads_, [&](const auto& entry) { return entry.first.second.job_id == job_id; });
+  std::erase_if(uploads_, [&](const auto& entry) { return entry.first.id.job_id == job_id; });
   jobs_.erase(job_id);
 }
 

@@ -1,7 +1,7 @@
 // The one complete copy of the streamed tables of a launcher's jobs. It runs in a process of its
 // own on the launcher's host, which those jobs cannot outlive, and decides nothing.
 //
-//   node -> backup  BackupOffer    a contribution to a fence
+//   node -> backup  BackupOffer    a contribution to a fence, of the node or of its group
 //   backup -> node  BackupGrant    the slices that fit the window of all uploads
 //   node -> backup  TransferChunk  those slices
 //   backup -> node  BackupReceipt  the contribution is stored, or exceeds the memory limit
@@ -46,10 +46,12 @@ class BackupServer : private LinkHandler {
     std::map<FenceId, NodeMap<Contribution>> contributions;
     size_t expected_bytes = 0;  // offered, and not yet received
   };
-  using UploadKey = std::pair<LinkId, FenceId>;
-  struct Upload {
+  struct UploadKey {
+    LinkId link = 0;
+    FenceId id;
     NodeIndex owner = 0;
-    uint32_t granted_count = 0;  // of slices
+
+    auto operator<=>(const UploadKey&) const = default;
   };
 
   void on_link_connected(LinkId /*link*/) override {}
@@ -74,8 +76,8 @@ class BackupServer : private LinkHandler {
   Dispatcher<LinkId> dispatcher_;
   std::map<JobId, JobBackup> jobs_;
   std::set<JobId> released_jobs_;
-  std::map<UploadKey, Upload> uploads_;
-  std::deque<UploadKey> queued_uploads_;  // may have slices that are not granted
+  std::map<UploadKey, uint32_t> uploads_;  // the number of granted slices
+  std::deque<UploadKey> queued_uploads_;   // may have slices that are not granted
   size_t window_bytes_ = kMinWindowBytes;
   size_t granted_bytes_ = 0;   // that have not arrived, and count against the window
   size_t interval_bytes_ = 0;  // received since the last update_window

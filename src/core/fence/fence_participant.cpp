@@ -44,7 +44,7 @@ FenceParticipant::FenceParticipant(ControlTree& tree, JobTable& job_table, Store
                        FenceStream* stream = streams_.find_stream(id);
                        if (stream != nullptr) stream->handle_chunk(sender);
                      }}),
-      backup_(tree.mesh.get_scheduler(), backup_transport, tree.mesh.get_self(),
+      backup_(tree.mesh.get_scheduler(), backup_transport,
               {.on_upload_ended = [this](const FenceId& id) { check_transfer(id); },
                .on_reply =
                    [this](const Frame& frame) {
@@ -328,6 +328,7 @@ void FenceParticipant::check_transfer(const FenceId& id) {
 }
 
 void FenceParticipant::handle_contribution(const FenceId& id, NodeIndex owner) {
+  if (SetState* set = find_open_set(id)) set->round->upload_contribution(owner);
   FenceStream* stream = streams_.find_stream(id);
   if (stream == nullptr) return;
   stream->handle_contribution(owner);
@@ -353,7 +354,7 @@ void FenceParticipant::report_faults(const Job& job) {
 void FenceParticipant::on_job_added(const Job& job) {
   if (JobStore* store = store_.find_job_store(job.id)) {
     jobs_.emplace(job.id, JobState{job, *store});
-    backup_.add_job(job, *store);
+    backup_.add_job(job, *store, tree_.mesh.get_self());
   }
   // First contacts are slow once the ranks start, so a job that probably streams connects now.
   const IndexSet& nodes = job.map.get_all_nodes();
@@ -363,7 +364,7 @@ void FenceParticipant::on_job_added(const Job& job) {
       should_stream(job, job.map.get_rank_count() * kTypicalRankBytes, nodes,
                     job.map.get_all_ranks())) {
     streams_.open_channels(job, nodes);
-    backup_.open_link(job.id);
+    streams_.open_backup_link(job);
   }
 }
 

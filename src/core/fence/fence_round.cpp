@@ -70,12 +70,13 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
   if (vote.needs_transfer) {
     // Any node that has yet to enter can make the fence exceed the limit.
     const auto is_space_likely = [&] {
+      const size_t copy_bytes =
+          services_.streams.count_copies(services_.job, nodes_) * vote.table_size.new_bytes();
       return (estimate_unallocated_bytes() < store.get_free_bytes() ||
               byte_count * nodes_.size() < vote.max_unreserved_bytes) &&
-             services_.streams.count_copies(services_.job, nodes_) * vote.table_size.new_bytes() <=
-                 store.get_free_headroom_bytes();
+             store.can_discard_bytes(copy_bytes);
     };
-    if (is_stream_likely && vote.needs_backup) services_.backup.start_upload(id_, own_slices_);
+    if (is_stream_likely && vote.needs_backup) start_uploads(nodes_);
     // The holders of a stream pull whatever this node contributes.
     if (!is_job_preparing && (!is_stream_likely || is_space_likely())) {
       start_transfer(is_stream_likely ? nodes_ : IndexSet());
@@ -190,7 +191,7 @@ void FenceRound::start_stream(const wire::FenceTransferRequestT& request) {
                                 .table_bytes = request.table_size.new_bytes(),
                                 .can_store_table = is_table_reserved,
                                 .has_backup = request.needs_backup});
-  if (request.needs_backup) services_.backup.start_upload(id_, own_slices_);
+  start_uploads(request.needs_backup ? owners : IndexSet());
   if (request.backup_timeout_us > 0) {
     backup_timer_.start(Duration(std::min<uint64_t>(request.backup_timeout_us, UINT32_MAX)),
                         [this] {
@@ -200,6 +201,19 @@ void FenceRound::start_stream(const wire::FenceTransferRequestT& request) {
   }
   start_transfer(owners);
   check_transfer();
+}
+
+void FenceRound::start_uploads(const IndexSet& owners) {
+  uploaded_owners_ = owners & services_.streams.get_group(services_.job, nodes_);
+  for (const NodeIndex owner : uploaded_owners_.to_vector()) upload_contribution(owner);
+}
+
+void FenceRound::upload_contribution(NodeIndex owner) {
+  if (!uploaded_owners_.contains(owner)) return;
+  const std::vector<StoredSlice>* slices = owner == services_.tree.mesh.get_self()
+                                               ? &own_slices_
+                                               : services_.exchange.find_contribution(id_, owner);
+  if (slices != nullptr) services_.backup.start_upload(id_, owner, *slices);
 }
 
 void FenceRound::handle_collect_request() {
@@ -212,7 +226,8 @@ void FenceRound::handle_collect_request() {
 
 void FenceRound::start_collection(const wire::FenceTransferRequestT& request) {
   services_.streams.erase_stream(id_);
-  services_.backup.erase_upload(id_);
+  services_.backup.erase_uploads(id_);
+  uploaded_owners_ = {};
   const size_t missing_bytes =
       std::min(estimate_missing_bytes(request.table_size), estimate_unallocated_bytes());
   if (!reserve_table(request)) return;
@@ -237,8 +252,7 @@ void FenceRound::check_transfer() {
 }
 
 void FenceRound::cast_stream_votes(const FenceStream& stream) {
-  const UploadState state =
-      stream.has_backup() ? services_.backup.get_upload_state(id_) : UploadState::kStored;
+  const UploadState state = services_.backup.get_upload_state(id_, uploaded_owners_);
   const bool is_pending = state == UploadState::kPending;
   const bool has_failed = state == UploadState::kFailed;
   Reducer& reducer = services_.tree.reducer;
@@ -285,7 +299,8 @@ void FenceRound::publish_blocks() {
   for (const wire::BlockSlice& slice : inline_slices_) services_.store.publish_block(slice);
   if (FenceStream* stream = services_.streams.find_stream(id_)) stream->handle_success();
   // The backup has lost the race, and would delay the job's later fences too.
-  if (is_racing_backup_ && services_.backup.get_upload_state(id_) == UploadState::kPending) {
+  if (is_racing_backup_ &&
+      services_.backup.get_upload_state(id_, uploaded_owners_) == UploadState::kPending) {
     services_.backup.disable_uploads(id_.job_id);
   }
   if (!own_slices_.empty()) {

@@ -24,7 +24,7 @@ class FenceRound {
   // `participants` and `nodes` must outlive the round.
   FenceRound(Services services, const FenceId& id, const IndexSet& participants,
              const IndexSet& nodes);
-  ~FenceRound() { services_.backup.erase_upload(id_); }
+  ~FenceRound() { services_.backup.erase_uploads(id_); }
 
   // Every local participant has entered. Repeated calls are ignored.
   void cast_enter_vote(const EntryQueue& queue, bool can_stream, bool is_job_preparing);
@@ -35,6 +35,8 @@ class FenceRound {
   void mark_known_to_root();
   void handle_transfer_request(const wire::FenceTransferRequestT& request);
   void handle_collect_request();
+  // Does nothing unless this node holds the contribution, and is to upload it to the backup.
+  void upload_contribution(NodeIndex owner);
   void check_transfer();
   void handle_confirm_request(const wire::FenceConfirmRequestT& request);
   bool has_faults() const { return !faults_.empty(); }
@@ -53,6 +55,7 @@ class FenceRound {
   // Reports the fault if it returns false. May be repeated.
   bool reserve_table(const wire::FenceTransferRequestT& request);
   void start_stream(const wire::FenceTransferRequestT& request);
+  void start_uploads(const IndexSet& owners);
   void cast_stream_votes(const FenceStream& stream);
   size_t get_max_unreserved_bytes() const;
   void start_collection(const wire::FenceTransferRequestT& request);
@@ -72,6 +75,7 @@ class FenceRound {
   const IndexSet& nodes_;
   std::vector<StoredSlice> own_slices_;
   std::vector<wire::BlockSlice> inline_slices_;
+  IndexSet uploaded_owners_;  // whose contributions this node uploads
   FenceFaults faults_;
   bool has_entered_ = false;
   bool has_contributed_ = false;

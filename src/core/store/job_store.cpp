@@ -319,16 +319,27 @@ void JobStore::abandon_blocks(std::span<const StoredSlice> slices) {
 
 void JobStore::discard_block(const wire::BlockSlice& slice) {
   Block* block = slice.node() == self_ ? nullptr : find_block(slice);
-  if (block == nullptr || block->is_published || block->is_in_headroom ||
+  if (block == nullptr || block->is_published || block->is_in_headroom || block->is_in_overflow ||
       is_reserved_block(slice)) {
     return;
   }
   const size_t byte_count = get_charged_bytes(block->size, block->record_count);
-  if (byte_count > get_free_headroom_bytes()) return;
+  if (byte_count > get_free_headroom_bytes()) {
+    if (byte_count > get_free_overflow_bytes()) return;
+    block->is_in_overflow = true;
+    release_bytes(byte_count);
+    overflow_bytes_ += byte_count;
+    return;
+  }
   block->is_in_headroom = true;
   logs_[slice.node()].charged_bytes -= byte_count;
   release_bytes(byte_count);
   add_headroom_bytes(byte_count);
+}
+
+bool JobStore::can_discard_bytes(size_t byte_count) const {
+  return byte_count <= std::max(get_free_headroom_bytes(),
+                                std::min(get_free_overflow_bytes(), get_free_bytes() / 2));
 }
 
 std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {

@@ -105,8 +105,12 @@ class JobStore {
   // again, and their records become lost puts.
   void abandon_blocks(std::span<const StoredSlice> slices);
   // The fence that carried the block of `slice` has failed. Moves this node's copy to the headroom
-  // until another fence needs it, unless it is published or reserved, or does not fit.
+  // until another fence needs it, unless it is published or reserved, or else to the overflow, if
+  // it fits.
   void discard_block(const wire::BlockSlice& slice);
+
+  // Whether blocks of byte_count bytes fit, and discard_block could then move them all.
+  bool can_discard_bytes(size_t byte_count) const;
 
   // Closes the block of the latest puts, and returns in order the slices of the local blocks that
   // some node in `nodes` may lack.
@@ -161,6 +165,7 @@ class JobStore {
     uint32_t record_count = 0;
     bool is_published = false;
     bool is_in_headroom = false;
+    bool is_in_overflow = false;
     // Only of a local block.
     bool is_abandoned = false;
     uint64_t begin_bytes = 0;  // as in wire::BlockRange

@@ -41,7 +41,6 @@ class FenceStream : private RecordFetcher::Stream {
   FenceStream(Services services, StreamPlan plan, std::shared_ptr<const StreamLayout> layout);
 
   bool holds_copies() const { return pending_copies_.empty(); }
-  bool has_backup() const { return plan_.has_backup; }
   // Whether readers must see records of `rank` that this node has not published.
   bool is_missing(Rank rank) const;
   // `ranks` belong to one node.

@@ -46,6 +46,7 @@ StreamLayout::StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32
     return (nodes & IndexSet({gateway, end})).to_vector();
   };
   for (const NodeIndex owner : list_group(self)) {
+    group.insert(owner);
     if (owner == self) continue;
     copies.push_back({owner, owner});
     copy_peers.insert(owner);

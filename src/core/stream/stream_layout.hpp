@@ -30,6 +30,7 @@ struct StreamLayout {
   IndexSet gateways;
   HolderRing ring;  // of the gateways
   FetchRoutes routes;
+  IndexSet group;            // of this node; empty unless it is a gateway
   std::vector<Copy> copies;  // the other nodes' contributions of which this node is a holder
   IndexSet copy_peers;       // the sources and receivers of copies
 };

@@ -36,6 +36,12 @@ void StreamTable::open_channels(const Job& job, const IndexSet& nodes) {
   open_channels(layout.routes.get_neighbours(), Channel::kFetch);
 }
 
+void StreamTable::open_backup_link(const Job& job) {
+  const StreamLayout& layout = *find_or_create_layout(job, job.map.get_all_nodes());
+  if (layout.group.empty()) return;
+  backup_.open_link(job.id, (layout.gateways & IndexSet({0, tree_.mesh.get_self()})).size());
+}
+
 const std::shared_ptr<const StreamLayout>& StreamTable::find_or_create_layout(
     const Job& job, const IndexSet& nodes) {
   const uint32_t ranks_per_node = job.map.get_rank_count() / job.map.get_all_nodes().size();

@@ -14,6 +14,11 @@ class StreamTable {
 
   // Connects ahead of a stream among `nodes`, of which there are more than kHolderCount.
   void open_channels(const Job& job, const IndexSet& nodes);
+  void open_backup_link(const Job& job);
+  // The nodes whose contributions this node uploads to the backup.
+  IndexSet get_group(const Job& job, const IndexSet& nodes) {
+    return find_or_create_layout(job, nodes)->group;
+  }
   bool can_add_stream(JobId job_id, const IndexSet& nodes);
   // Starts to pull this node's copies ahead of add_stream. Harmless if the fence then collects.
   void pull_copies(const Job& job, const FenceId& id, const IndexSet& nodes,

@@ -29,6 +29,20 @@ TEST_F(DefaultFenceTest, StreamsWithTheBackupAndOutlivesAllButOneNode) {
   }
 }
 
+TEST_F(DefaultFenceTest, GatewaysUploadForTheirGroups) {
+  nodes_per_machine_ = 4;
+  start_cluster(1, 0, 4 * kNodeCount);
+  for (const Rank rank : all_ranks_.to_vector()) {
+    if (rank % 3 != 0) put_value(rank, rank % 5 == 0 ? 100 : kNodeBytes);
+  }
+  run_fence(all_ranks_);
+  EXPECT_EQ(cluster_->get_backup().get_link_count(), kNodeCount);
+  const IndexSet owners = all_ranks_;
+  kill_nodes(all_ranks_ - IndexSet({5, 6}));
+  cluster_->run_for(50ms);
+  expect_reads(all_ranks_, owners);
+}
+
 TEST_F(DefaultFenceTest, CollectsWithoutABackupOrIfThatLacksTheMemory) {
   for (const auto limit_bytes : {std::optional<size_t>(), std::optional(10 * kNodeBytes)}) {
     backup_limit_bytes_ = limit_bytes;

@@ -44,7 +44,7 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
                      [this](Rank rank) { return is_missing(rank); }),
       demand_meter_(services_.job.local_ranks.size(),
                     get_mean_rank_bytes() +
-                        get_tuning_value(services_.job.spec, "TUNE_MISS", kFetchOverheadBytes)),
+                        get_tuning_value(services_.job.spec, "TUNE_MISS", 6144)),
       demand_sampler_(
           services_.tree, services_.job, plan_, demand_meter_,
           {.on_hold_changed = [this](bool is_holding) { puller_.set_queue_suspended(is_holding); },

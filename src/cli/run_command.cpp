@@ -9,6 +9,7 @@
 #include "cli/hosts/slot_claims.hpp"
 #include "cli/launch/cold_launch.hpp"
 #include "cli/parsing/program_counts.hpp"
+#include "cli/queue/dependencies.hpp"
 #include "cli/request/broadcast_files.hpp"
 #include "cli/request/required_paths.hpp"
 #include "cli/resident/event_log.hpp"
@@ -174,12 +175,16 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
         fetch_ensemble_rank_count(tree, *command_hash, request.placement);
   }
   const Placement placement = place_on_live_nodes(tree.get_description(), hosts, request.placement);
+  Dependencies dependencies =
+      resolve_dependencies(tree, *request.tree_path, request.dependency_ids);
   LaunchPlan plan = plan_jobs(request, placement);
   plan.root_host = tree.get_description().root_host;
   plan.tree.hosts = tree.get_description().hosts;
   plan.tree.launch_timeout_ms =
       std::chrono::ceil<std::chrono::milliseconds>(request.tree.launch_timeout).count();
   wire::SubmitOptionsT options = make_submit_options(request, plan, tree.get_description());
+  options.dependency_ids = std::move(dependencies.job_ids);
+  options.dependency_failure = std::move(dependencies.failure);
   if (command_hash) {
     const uint32_t member_size = placement.rank_count / placement.member_maps.size();
     options.ensemble_size = {*command_hash, member_size * request.placement.member_count};

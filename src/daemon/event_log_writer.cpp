@@ -12,9 +12,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Beyond the first, only submissions and results are kept. The second holds 200,000 of them.
+// Beyond this, only submissions and results are kept.
 constexpr size_t kMaxUnwrittenDiagnosticBytes = size_t{8} << 20;
-constexpr size_t kMaxUnwrittenBytes = size_t{64} << 20;
 constexpr size_t kMaxWriteBytes = size_t{1} << 20;
 constexpr Duration kFlushTimeout = 200ms;
 // Collects the events of a burst into one write.
@@ -37,10 +36,9 @@ std::string EventLogWriter::format_omission() const {
   if (omitted_event_count_ == 0) return {};
   return format_event_line(
       {.type = "events_omitted",
-       .message =
-           fmt::format("{} event(s), of which {} were submissions or results, did not fit in "
-                       "memory while the log could not be written",
-                       omitted_event_count_, omitted_job_event_count_)},
+       .message = fmt::format("{} event(s), of which 0 were submissions or results, did not fit in "
+                              "memory while the log could not be written",
+                              omitted_event_count_)},
       hosts_);
 }
 
@@ -57,12 +55,10 @@ void EventLogWriter::write_event(const Event& event) {
   {
     const std::lock_guard lock(mutex_);
     const bool is_job_event = event.type == kSubmissionEventType || event.type == kResultEventType;
-    if (queued_lines_.size() + backlog_.size() <
-        (is_job_event ? kMaxUnwrittenBytes : kMaxUnwrittenDiagnosticBytes)) {
+    if (is_job_event || queued_lines_.size() + backlog_.size() < kMaxUnwrittenDiagnosticBytes) {
       queued_lines_ += format_event_line(event, hosts_);
     } else {
       ++omitted_event_count_;
-      omitted_job_event_count_ += is_job_event ? 1 : 0;
     }
     wake_thread();
   }
@@ -86,9 +82,14 @@ std::string EventLogWriter::get_failed_lines() {
   return failed_size_ == 0 ? "" : backlog_.substr(0, failed_size_) + format_omission();
 }
 
-void EventLogWriter::read_events(bool omits_untrusted_files, Reader reader) {
+size_t EventLogWriter::get_unwritten_bytes() {
   const std::lock_guard lock(mutex_);
-  readers_.emplace_back(omits_untrusted_files, std::move(reader));
+  return queued_lines_.size() + backlog_.size();
+}
+
+void EventLogWriter::read_events(os::LogSelection selection, Reader reader) {
+  const std::lock_guard lock(mutex_);
+  readers_.emplace_back(selection, std::move(reader));
   wake_thread();
 }
 
@@ -127,7 +128,7 @@ void EventLogWriter::access_file() {
     const uint64_t request_count = request_count_;
     if (backlog_.empty()) {
       backlog_ = format_omission();
-      omitted_event_count_ = omitted_job_event_count_ = 0;
+      omitted_event_count_ = 0;
     }
     backlog_ += std::exchange(queued_lines_, {});
     const bool is_held = are_writes_held_;
@@ -142,8 +143,11 @@ void EventLogWriter::access_file() {
     failed_size_ = backlog_.size();
     lock.unlock();
     for (const FlushHandler& on_flushed : flush_handlers) on_flushed(backlog_.empty());
-    for (const auto& [omits_untrusted_files, reader] : readers) {
-      reader(os::read_log_file(path, omits_untrusted_files) + backlog_);
+    for (const auto& [selection, reader] : readers) {
+      const bool has_whole_tail =
+          selection.tail_size_bytes != 0 && backlog_.size() >= selection.tail_size_bytes;
+      reader(has_whole_tail ? backlog_.substr(backlog_.size() - selection.tail_size_bytes)
+                            : os::read_log_file(path, selection) + backlog_);
     }
     if (lock_id && !tree_file) {
       tree_file = os::acquire_liveness_lock(get_tree_file_path(path), *lock_id);

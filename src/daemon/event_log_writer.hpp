@@ -2,7 +2,8 @@
 //
 // A root writes all of its events, and a daemon only why it exits or starts an election. The file
 // is accessed on a thread of its own, so a hung file system delays no protocol. What cannot be
-// written stays in memory, within limits, and an event counts what exceeds them.
+// written stays in memory. Diagnostic events have a limit, and an event counts what exceeds it.
+// Submissions and results are all kept: the root bounds them by refusing further submissions.
 #pragma once
 
 #include <condition_variable>
@@ -14,6 +15,7 @@
 
 #include "core/base/event_log.hpp"
 #include "daemon/event_log_directory.hpp"
+#include "os/io/log_file.hpp"
 
 namespace banyan {
 
@@ -42,8 +44,9 @@ class EventLogWriter {
   void start_flush(FlushHandler on_flushed);
   // The lines that the last completed write has left unwritten. Does not block.
   std::string get_failed_lines();
+  size_t get_unwritten_bytes();
   // `reader` runs on the file's thread.
-  void read_events(bool omits_untrusted_files, Reader reader);
+  void read_events(os::LogSelection selection, Reader reader);
   // Opens it on the file's thread without an event, so that a later rename does not hide it.
   void open_directory();
   // Acquires a liveness lock on the tree file, on the file's thread, and keeps it until the exit.
@@ -68,9 +71,8 @@ class EventLogWriter {
   std::string backlog_;     // changed only by the file's thread, which reads it without the mutex
   size_t failed_size_ = 0;  // of backlog_
   uint64_t omitted_event_count_ = 0;
-  uint64_t omitted_job_event_count_ = 0;
   bool are_writes_held_ = false;
-  std::vector<std::pair<bool, Reader>> readers_;  // the arguments of read_events
+  std::vector<std::pair<os::LogSelection, Reader>> readers_;  // the arguments of read_events
   std::vector<FlushHandler> flush_handlers_;
   std::optional<uint64_t> lock_id_;
   uint64_t request_count_ = 0;

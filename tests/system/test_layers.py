@@ -19,8 +19,9 @@ ALLOWED_LAYERS = {
     "spawn": {"wire", "rank_abi", "core", "os", "net"},
     "pmi": {"wire", "rank_abi", "core", "os", "net"},
     "event_log": {"wire", "core", "os"},
-    "daemon": {"wire", "rank_abi", "core", "os", "net", "spawn", "pmi", "event_log"},
-    "cli": {"wire", "rank_abi", "core", "os", "net", "spawn", "event_log"},
+    "queue_store": {"wire", "core", "os"},
+    "daemon": {"wire", "rank_abi", "core", "os", "net", "spawn", "pmi", "event_log", "queue_store"},
+    "cli": {"wire", "rank_abi", "core", "os", "net", "spawn", "event_log", "queue_store"},
     "client": {"wire", "rank_abi", "core", "os"},
     "hwloc_helper": set(),
 }

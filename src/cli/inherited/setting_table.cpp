@@ -27,6 +27,7 @@ constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
     {"SLURM_CPU_BIND", "--bind-to"},
     {"SRUN_CPUS_PER_TASK", "--cpus-per-rank"},
     {"SLURM_TIMELIMIT", "--time-limit", translate_slurm_time},
+    {"SLURM_SIGNAL", "--signal"},
     {"SLURM_KILL_BAD_EXIT", "--on-failure", translate_abort_flag},
     {"SLURM_LABELIO", "--label", translate_flag, "--detach"},
     {"SLURM_UNBUFFEREDIO", "--unbuffered", translate_flag},

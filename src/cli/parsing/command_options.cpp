@@ -1,9 +1,9 @@
 #include "cli/parsing/command_options.hpp"
 
 #include <csignal>
-#include <cstring>
 
 #include "cli/parsing/options.hpp"
+#include "cli/queue/resume.hpp"
 #include "cli/resident/job_list.hpp"
 #include "cli/resident/node_commands.hpp"
 
@@ -20,20 +20,6 @@ void refuse_start_options(const CLI::App& run_command) {
     if (name == "--launch-timeout" || name == "--help" || run_command.count(name) == 0) continue;
     throw UsageError("{} does not apply to a running tree; give it to banyan start", name);
   }
-}
-
-// A number, or a name with or without SIG.
-int parse_signal(const std::string& text) {
-  std::string name = CLI::detail::to_lower(text);
-  if (name.starts_with("sig")) name.erase(0, std::strlen("sig"));
-  for (int number = 1; number <= SIGRTMAX; ++number) {
-    const char* abbreviation = ::sigabbrev_np(number);
-    if (text == std::to_string(number) ||
-        (abbreviation != nullptr && name == CLI::detail::to_lower(abbreviation))) {
-      return number;
-    }
-  }
-  throw UsageError("{:?} is not a signal, such as USR1 or 10", text);
 }
 
 }  // namespace
@@ -65,25 +51,43 @@ void add_warm_launch_options(CLI::App& command, RunRequest& request) {
   command.add_option("--job-name", request.job_name, "The name in banyan jobs and banyan log")
       ->type_name("NAME")
       ->needs(tree);
+  const auto add_dependencies = [&](const std::string& text) {
+    std::ranges::copy(parse_job_ids(text), std::back_inserter(request.dependency_ids));
+    request.returns_once_queued = true;
+  };
+  add_action_option(
+      command, "--after", "JOB,...", add_dependencies,
+      "Start once these jobs have succeeded, and fail if one has not; implies --no-wait")
+      ->take_all()
+      ->needs(tree);
+  add_option(command, "--priority", "N", request.priority, parse_priority,
+             "Queued jobs with a higher priority start first (default: 0)")
+      ->needs(tree);
 }
 
 TreeSubcommands::TreeSubcommands(CLI::App& application) : application_(application) {
   add_start_options(add_command("start", "Start a resident tree of daemons, for run --tree"));
-  add_command("stop", "End a resident tree and its jobs");
+  add_command("stop", "End a resident tree and its jobs")
+      .add_flag("--keep-queue", keeps_queue_, "Keep the queued detached jobs, for start --resume");
   CLI::App& wait_command =
       add_command("wait", "Wait for detached jobs and return their exit status");
   wait_command.add_option("--report", report_path_, "Write the job's result as JSON")
       ->type_name("FILE");
-  add_job_ids(wait_command);
+  wait_command.add_flag("--any", waits_for_any_, "Wait for one of the jobs, and print its id");
+  add_job_ids(wait_command)->required();
   CLI::App& kill_command = add_command("kill", "End or signal jobs of a resident tree");
   add_option(kill_command, "-s,--signal", "SIGNAL", signal_number_, parse_signal,
              "TERM (default), INT, QUIT and KILL end the job; any other is only sent");
+  kill_command.add_option("--name", job_name_, "The unfinished jobs with this name")
+      ->type_name("NAME");
   add_job_ids(kill_command);
   add_command("jobs", "List the queued, running and finished jobs")
       .add_flag("--json", is_json_, "Print JSON");
   CLI::App& log_command = add_command(
       "log", "Print the events of a resident tree, also after its end", /*requires_tree=*/false);
   log_command.add_flag("--json", is_json_, "Print JSON lines");
+  log_command.add_flag("-f,--follow", follows_log_,
+                       "Also print new events, until the tree has ended");
   log_command.add_option("FILE", log_path_, "The file of run --log")->excludes("--tree");
   add_node_commands();
   add_command("status", "Show nodes, jobs and open fences (default: all of yours on this machine)",
@@ -111,6 +115,12 @@ void TreeSubcommands::add_start_options(CLI::App& command) {
   add_option(command, "--spare-nodes", "K", start_.spare_node_count,
              make_count_parser(0, kMaxNodeCount),
              "The last K nodes replace those that fail to launch");
+  command.add_flag("--resume", resumes_queue_,
+                   "Continue the detached jobs of the file's previous tree");
+  command
+      .add_flag("--assume-ended", assumes_ended_,
+                "With --resume: that tree's silent hosts are switched off")
+      ->needs("--resume");
   add_tree_options(command, start_.tree);
 }
 
@@ -130,14 +140,13 @@ void TreeSubcommands::add_node_commands() {
   }
 }
 
-void TreeSubcommands::add_job_ids(CLI::App& command) {
+CLI::Option* TreeSubcommands::add_job_ids(CLI::App& command) {
   const auto add_job_id = [this](const std::string& text) {
     job_ids_.push_back(parse_integer(text, 1, UINT64_MAX));
   };
-  add_action_option(command, "JOB", "ID", add_job_id, "Job ids, from run --detach or status")
+  return add_action_option(command, "JOB", "ID", add_job_id, "Job ids, from run --detach or status")
       ->expected(1, -1)
-      ->allow_extra_args()
-      ->required();
+      ->allow_extra_args();
 }
 
 std::optional<int> TreeSubcommands::execute_parsed_command(const EntryPoints& entry_points) {
@@ -145,21 +154,24 @@ std::optional<int> TreeSubcommands::execute_parsed_command(const EntryPoints& en
     return execute_status_command(tree_path_, status_detail_, is_json_);
   }
   if (application_.got_subcommand("log")) {
-    return execute_log_command(tree_path_, log_path_, is_json_);
+    return execute_log_command(tree_path_, log_path_, is_json_, follows_log_);
   }
   if (!tree_path_) return std::nullopt;
   if (application_.got_subcommand("jobs")) return execute_jobs_command(*tree_path_, is_json_);
   if (const CLI::App& nodes = *application_.get_subcommand("nodes"); nodes.parsed()) {
     return execute_drain_command(*tree_path_, hosts_, node_indexes_, nodes.got_subcommand("drain"));
   }
-  if (application_.got_subcommand("stop")) return execute_stop_command(*tree_path_);
+  if (application_.got_subcommand("stop")) return execute_stop_command(*tree_path_, keeps_queue_);
   if (application_.got_subcommand("wait")) {
-    return execute_wait_command(*tree_path_, job_ids_, report_path_);
+    return execute_wait_command(*tree_path_, job_ids_, report_path_, waits_for_any_);
   }
   if (application_.got_subcommand("kill")) {
-    return execute_kill_command(*tree_path_, job_ids_, signal_number_);
+    return execute_kill_command(*tree_path_, job_ids_, job_name_, signal_number_);
   }
-  return execute_start_command(*tree_path_, start_, entry_points);
+  if (!resumes_queue_) return execute_start_command(*tree_path_, start_, entry_points);
+  return execute_start_command(*tree_path_, start_, entry_points, [this](const std::string& path) {
+    return load_resumed_queue(path, assumes_ended_);
+  });
 }
 
 }  // namespace banyan::cli

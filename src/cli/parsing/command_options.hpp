@@ -20,7 +20,7 @@ class TreeSubcommands {
                         bool requires_tree = true);
   void add_start_options(CLI::App& command);
   void add_node_commands();
-  void add_job_ids(CLI::App& command);
+  CLI::Option* add_job_ids(CLI::App& command);
 
   CLI::App& application_;
   std::optional<std::string> tree_path_;
@@ -32,7 +32,13 @@ class TreeSubcommands {
   std::string log_path_;
   HostList hosts_;
   IndexSet node_indexes_;
+  std::optional<std::string> job_name_;
   bool is_json_ = false;
+  bool resumes_queue_ = false;
+  bool assumes_ended_ = false;
+  bool keeps_queue_ = false;
+  bool waits_for_any_ = false;
+  bool follows_log_ = false;
 };
 
 // Adds the options for the job queue and for --tree to `run`, which must have all its other

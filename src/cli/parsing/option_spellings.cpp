@@ -93,6 +93,8 @@ constexpr auto kSuggestions = std::to_array<Spelling>({
     {"gpus-per-task", "pass it to sbatch or salloc, or use --gpu-bind per_task:N"},
     {"mem-bind", "start the program with numactl"},
     {"rankfile", "use --map-by seq with --bind-to list:CPUS:..."},
+    {"dependency", "use --tree with --after JOB,..."},
+    {"nice", "use --tree with --priority"},
     {"het-group", "use --hosts"},
     {"path", "give the program's path, or set PATH with --env"},
     {"display-map", "--dry-run prints the placement"},

@@ -41,6 +41,11 @@ void add_job_options(CLI::App& command, RunRequest& request) {
       ->type_name("DIRECTORY");
   add_option(command, "--time-limit", "TIME", job.time_limit, parse_positive_duration,
              "Limit on the whole job, such as 90s or 01:30:00");
+  add_option(command, "--attempt-time-limit", "TIME", job.attempt_time_limit,
+             parse_positive_duration,
+             "Limit on each attempt of a member, from its start; --retries applies");
+  add_option(command, "--signal", "SIGNAL[@TIME]", job.warning_signal, parse_warning_signal,
+             "Send the ranks a signal that long before a time limit (default: 60s)");
   add_option(command, "--kill-timeout", "TIME", job.kill_timeout, parse_duration,
              "From the signal that ends a job to SIGKILL (default: 5s, or Slurm's KillWait)");
   add_option(command, "--fence-data", "MODE", job.fence_data,
@@ -132,6 +137,23 @@ void check_member_placeholders(const RunRequest& request, bool has_verbatim_argu
   }
 }
 
+// An inherited --signal needs no limit: it may be meant for the allocation's.
+void check_warning_signal(const JobRequest& job, bool is_explicit) {
+  if (!job.warning_signal) return;
+  if (is_explicit && job.time_limit == Duration() && job.attempt_time_limit == Duration()) {
+    throw UsageError("--signal requires --time-limit or --attempt-time-limit");
+  }
+  for (const auto& [name, limit] : {std::pair{"--time-limit", job.time_limit},
+                                    std::pair{"--attempt-time-limit", job.attempt_time_limit}}) {
+    if (limit == Duration() || job.warning_signal->lead_time < limit) continue;
+    const auto to_seconds = [](Duration time) {
+      return std::chrono::duration<double>(time).count();
+    };
+    throw UsageError("the time of --signal, {} s, must be shorter than {}, which is {} s",
+                     to_seconds(job.warning_signal->lead_time), name, to_seconds(limit));
+  }
+}
+
 class RunParser {
  public:
   explicit RunParser(const std::string& command_name)
@@ -175,6 +197,7 @@ class RunParser {
     }
     apply_inherited_settings(command_, request_);
     apply_exported_variables();
+    check_warning_signal(request_.job, has_option(job_options_, "--signal"));
     check_member_placeholders(request_, has_verbatim_arguments_);
     request_.has_program_file = config_path_ || is_multi_program_;
     request_.placement.nodes_per_host = request_.tree.nodes_per_host;

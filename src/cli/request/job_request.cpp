@@ -130,6 +130,13 @@ class JobPlanner {
     job.pmix_client = request_.pmix_client;
     job.store_limit_bytes = request_.store_limit_bytes;
     job.time_limit_ms = std::chrono::ceil<std::chrono::milliseconds>(request_.time_limit).count();
+    job.attempt_time_limit_ms =
+        std::chrono::ceil<std::chrono::milliseconds>(request_.attempt_time_limit).count();
+    if (const auto& warning = request_.warning_signal) {
+      job.warning_signal_number = warning->signal_number;
+      job.warning_lead_time_ms =
+          std::chrono::ceil<std::chrono::milliseconds>(warning->lead_time).count();
+    }
     job.resource_limits = get_soft_limits();
     job.file_mode_mask = get_file_mode_mask();
     const auto has_cpu_count = [](const auto& program) {

@@ -7,6 +7,7 @@
 #include "cli/hosts/placement.hpp"
 #include "cli/request/binding_request.hpp"
 #include "cli/request/program_request.hpp"
+#include "cli/text/value_parsers.hpp"
 #include "core/base/scheduler.hpp"
 #include "wire/job_spec_generated.h"
 
@@ -34,6 +35,8 @@ struct JobRequest {
   wire::PmixClient pmix_client = wire::PmixClient::Auto;
   uint64_t store_limit_bytes = 0;  // 0: the default
   Duration time_limit{};           // 0: none
+  Duration attempt_time_limit{};   // 0: none
+  std::optional<WarningSignal> warning_signal;
   BindingRequest binding;
   bool has_gpu_option = false;  // --gpu-bind, which overrides the scheduler's request
   std::optional<wire::GpuBindingT> gpu_binding;  // for programs that have none

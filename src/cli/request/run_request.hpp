@@ -20,6 +20,8 @@ struct RunRequest {
   std::optional<std::string> tree_path;
   std::optional<std::string> log_path;
   std::string job_name;
+  std::vector<JobId> dependency_ids;
+  int32_t priority = 0;
   uint32_t max_retry_count = 0;
   bool has_program_file = false;  // --configfile or --multi-prog
   bool is_detached = false;

@@ -8,7 +8,7 @@
 #include "cli/resident/tree_client.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "event_log/event_line.hpp"
-#include "os/io/log_file.hpp"
+#include "queue_store/queue_directory.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -20,40 +20,6 @@ class LogTimeoutError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
-
-// Without a shared file system, a root on another machine has a copy of its own.
-std::string fetch_root_log(const std::string& tree_path, bool omits_untrusted_files) {
-  std::string content;
-  bool has_timed_out = false;
-  TreeClient tree(
-      tree_path, kRootTimeout, /*is_long_lived=*/false,
-      [&] {
-        if (!has_timed_out) return;
-        throw LogTimeoutError(fmt::format(
-            "the root of {} has not sent its event log within {} s; its file system may be blocked",
-            tree_path, kRootTimeout.count()));
-      },
-      TreeRelease::kAny);
-  // A root whose file system is blocked still sends heartbeats.
-  Timer answer_timer(tree.get_scheduler());
-  const auto restart_timer = [&] {
-    answer_timer.start(kRootTimeout, [&] { has_timed_out = true; });
-  };
-  const auto make_requests = [&] {
-    restart_timer();
-    content.clear();
-    return std::vector{
-        make_frame(wire::LogRequestT{.omits_untrusted_files = omits_untrusted_files})};
-  };
-  tree.exchange_frames(make_requests, [&](const Frame& frame) {
-    const auto* part = get_header<wire::LogContent>(frame);
-    if (part == nullptr) return false;
-    restart_timer();
-    content += as_string_view(frame.payload.get_span());
-    return part->is_last();
-  });
-  return content;
-}
 
 // Release 0.2.0 has the status only in the message: "NAME (member 4): status 1: REASON". Returns
 // nullopt if the name or the reason makes that ambiguous, or if the status may be truncated.
@@ -82,11 +48,46 @@ std::string get_event_log_path(const std::string& tree_path) {
   return std::filesystem::weakly_canonical(path).string() + ".log";
 }
 
+// Without a shared file system, a root on another machine has a copy of its own.
+std::string fetch_root_log(const std::string& tree_path, os::LogSelection selection) {
+  std::string content;
+  bool has_timed_out = false;
+  TreeClient tree(
+      tree_path, kRootTimeout, /*is_long_lived=*/false,
+      [&] {
+        if (!has_timed_out) return;
+        throw LogTimeoutError(fmt::format(
+            "the root of {} has not sent its event log within {} s; its file system may be blocked",
+            tree_path, kRootTimeout.count()));
+      },
+      TreeRelease::kAny);
+  // A root whose file system is blocked still sends heartbeats.
+  Timer answer_timer(tree.get_scheduler());
+  const auto restart_timer = [&] {
+    answer_timer.start(kRootTimeout, [&] { has_timed_out = true; });
+  };
+  const auto make_requests = [&] {
+    restart_timer();
+    content.clear();
+    return std::vector{
+        make_frame(wire::LogRequestT{.omits_untrusted_files = selection.omits_untrusted_files,
+                                     .tail_size_bytes = selection.tail_size_bytes})};
+  };
+  tree.exchange_frames(make_requests, [&](const Frame& frame) {
+    const auto* part = get_header<wire::LogContent>(frame);
+    if (part == nullptr) return false;
+    restart_timer();
+    content += as_string_view(frame.payload.get_span());
+    return part->is_last();
+  });
+  return content;
+}
+
 std::set<std::string> read_tree_events(const std::string& tree_path, bool needs_latest_events) {
   std::string content;
   std::string failure;
   try {
-    content = fetch_root_log(tree_path, /*omits_untrusted_files=*/false);
+    content = fetch_root_log(tree_path, /*selection=*/{});
   } catch (const VersionMismatchError&) {
     throw;
   } catch (const LogTimeoutError& error) {
@@ -122,20 +123,19 @@ void remove_redundant_substitutes(std::set<std::string>& lines) {
   }
 }
 
-std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path,
-                                                  bool is_tree_running) {
+StoredOutcomes find_logged_results(const std::string& tree_path, bool is_tree_running) {
   const std::string log_path = get_event_log_path(tree_path);
   for (const std::string& path : {log_path, os::get_previous_log_path(log_path)}) {
     if (!os::is_untrusted_log_file(path)) continue;
     print_diagnostic("banyan: ignoring the results in {}, which other users can write\n", path);
   }
-  std::string content = os::read_log_file(log_path, /*omits_untrusted_files=*/true);
+  std::string content = os::read_log_file(log_path, {.omits_untrusted_files = true});
   try {
-    if (is_tree_running) content += fetch_root_log(tree_path, /*omits_untrusted_files=*/true);
+    if (is_tree_running) content += fetch_root_log(tree_path, {.omits_untrusted_files = true});
   } catch (const std::runtime_error& error) {
     print_diagnostic("banyan: cannot read the root's event log: {}\n", error.what());
   }
-  std::map<JobId, LoggedResult> results;
+  StoredOutcomes results;
   // A root of release 0.2.0 that was cut off may have logged a result that was never committed.
   std::set<JobId> ambiguous_jobs;
   std::set<std::string> lines = split_event_lines(content);
@@ -151,6 +151,26 @@ std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path,
     results[event.job_id] = {*exit_status, event.message};
   }
   for (const JobId job_id : ambiguous_jobs) results.erase(job_id);
+  return results;
+}
+
+StoredOutcomes find_past_results(const std::string& tree_path, const std::set<JobId>& job_ids,
+                                 bool is_tree_running) {
+  StoredOutcomes results;
+  try {
+    QueueDirectory directory(resolve_tree_path(tree_path));
+    if (!directory.exists() && is_tree_running) {
+      const std::string original_path = read_tree_file(tree_path).original_path;
+      if (!original_path.empty()) directory = QueueDirectory(original_path);
+    }
+    if (directory.exists()) results = directory.find_outcomes(job_ids);
+  } catch (const std::runtime_error& error) {
+    print_diagnostic("banyan: ignoring the results in the queue store: {}\n", error.what());
+  }
+  if (results.size() == job_ids.size()) return results;
+  for (auto& [job_id, result] : find_logged_results(tree_path, is_tree_running)) {
+    if (job_ids.contains(job_id)) results.emplace(job_id, std::move(result));
+  }
   return results;
 }
 

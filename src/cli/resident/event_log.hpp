@@ -6,6 +6,8 @@
 #include <string>
 
 #include "cli/plan/launch_plan.hpp"
+#include "core/stored_queue/stored_queue.hpp"
+#include "os/io/log_file.hpp"
 
 namespace banyan::cli {
 
@@ -17,15 +19,15 @@ std::string get_event_log_path(const std::string& tree_path);
 std::set<std::string> read_tree_events(const std::string& tree_path,
                                        bool needs_latest_events = false);
 
-struct LoggedResult {
-  int exit_status = 0;
-  std::string message;
-};
+// The root's copy of the log. Throws if it does not send one within 5 s.
+std::string fetch_root_log(const std::string& tree_path, os::LogSelection selection);
 
 // The results in the tree's log files, and in its root's if is_tree_running. Omits the files that
 // other users can write.
-std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path,
-                                                  bool is_tree_running);
+StoredOutcomes find_logged_results(const std::string& tree_path, bool is_tree_running);
+// Those of job_ids, from the queue store or else from the log.
+StoredOutcomes find_past_results(const std::string& tree_path, const std::set<JobId>& job_ids,
+                                 bool is_tree_running);
 
 // JSON lines without the last newline: the events of the plan's jobs, and those of the tree since
 // the first of them.

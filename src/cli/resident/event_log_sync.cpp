@@ -11,7 +11,7 @@
 
 #include "cli/resident/event_log.hpp"
 #include "cli/text/diagnostic.hpp"
-#include "core/admission/result_message.hpp"
+#include "core/job/result_message.hpp"
 #include "event_log/event_line.hpp"
 #include "event_log/rotation.hpp"
 #include "os/io/log_file.hpp"
@@ -112,29 +112,41 @@ void EventLogSync::add_result(const wire::JobFinishedT& result) {
                      .exit_status = result.exit_status});
 }
 
+std::string EventLogSync::find_tree_path() const {
+  const std::filesystem::path path = tree_path_;
+  std::error_code error;
+  const bool is_renamed =
+      !std::filesystem::equivalent(path.parent_path(), "/proc/self/fd/0/", error) && directory_ &&
+      !holds_tree(tree_path_, first_root_incarnation_);
+  return is_renamed ? "/proc/self/fd/0/" + path.filename().string() : tree_path_;
+}
+
+std::optional<std::string> EventLogSync::write_to_store(
+    const QueueOwner& owner, const std::function<void(const QueueDirectory&)>& write,
+    std::chrono::seconds timeout) const {
+  return run_in_child(directory_.get(), timeout, [&] {
+    const QueueDirectory directory(find_tree_path());
+    write(original_path_.empty() || directory.is_owned_by(owner) ? directory
+                                                                 : QueueDirectory(original_path_));
+    return 0;
+  });
+}
+
 int EventLogSync::write_events() const {
   EventIndex missing_events;
   for (const Event& event : events_) {
     missing_events[{std::to_string(event.job_id), event.type}] = &event;
   }
-  const std::string renamed_path =
-      "/proc/self/fd/0/" + std::filesystem::path(tree_path_).filename().string();
-  const auto has_tree = [this](const std::string& path) {
-    return holds_tree(path, first_root_incarnation_);
-  };
   std::error_code error;
-  const bool is_renamed =
-      !std::filesystem::equivalent(std::filesystem::path(tree_path_).parent_path(),
-                                   "/proc/self/fd/0/", error) &&
-      directory_ && !has_tree(tree_path_);
-  const std::string& own_path = is_renamed ? renamed_path : tree_path_;
+  const std::string own_path = find_tree_path();
   const std::string log_path = own_path + ".log";
   erase_logged_events(os::read_single_log_file(log_path, kTailSizeBytes), missing_events);
   if (!missing_events.empty()) erase_logged_events(os::read_log_file(log_path), missing_events);
 
   // The root writes beside the original of a copy.
   if ((events_.empty() || !missing_events.empty()) && !original_path_.empty() &&
-      !std::filesystem::equivalent(original_path_, own_path, error) && has_tree(original_path_)) {
+      !std::filesystem::equivalent(original_path_, own_path, error) &&
+      holds_tree(original_path_, first_root_incarnation_)) {
     const std::string original_log_path = original_path_ + ".log";
     erase_logged_events(missing_events.empty() ? "" : os::read_log_file(original_log_path),
                         missing_events);

@@ -13,6 +13,7 @@
 #include "cli/resident/tree_file.hpp"
 #include "core/base/event_log.hpp"
 #include "os/io/file_descriptor.hpp"
+#include "queue_store/queue_directory.hpp"
 #include "wire/launcher_generated.h"
 
 namespace banyan::cli {
@@ -34,8 +35,15 @@ class EventLogSync {
   // Syncs the log with the added events. After a failure, or after `timeout`, it prints why it has
   // not.
   void sync_log(std::chrono::seconds timeout = kTimeout) const;
+  // Runs `write` on the store that `owner` has beside the tree file or its original. Returns why
+  // that has failed or timed out.
+  std::optional<std::string> write_to_store(const QueueOwner& owner,
+                                            const std::function<void(const QueueDirectory&)>& write,
+                                            std::chrono::seconds timeout = kTimeout) const;
 
  private:
+  // Both run in the child process.
+  std::string find_tree_path() const;
   int write_events() const;
 
   std::string tree_path_;  // absolute

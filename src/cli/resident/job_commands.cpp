@@ -8,15 +8,17 @@
 #include "cli/resident/commands.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/event_log_sync.hpp"
+#include "cli/resident/job_list.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/resident/tree_file.hpp"
 #include "cli/results/report.hpp"
 #include "cli/results/summary.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
-#include "core/admission/result_message.hpp"
 #include "core/base/placeholders.hpp"
+#include "core/job/result_message.hpp"
 #include "os/io/random.hpp"
+#include "os/io/system_error.hpp"
 #include "wire/launcher_generated.h"
 
 namespace banyan::cli {
@@ -29,7 +31,8 @@ using JobResults = std::map<JobId, std::optional<wire::JobFinishedT>>;
 
 // If it throws, `results` has those that have arrived.
 void wait_for_jobs(TreeClient& tree, const std::vector<JobId>& job_ids,
-                   std::optional<wire::AbortJobT> abort_request, JobResults& results) {
+                   std::optional<wire::AbortJobT> abort_request, JobResults& results,
+                   bool waits_for_any = false) {
   std::set<JobId> pending_jobs(job_ids.begin(), job_ids.end());
   const auto make_requests_for = [&](const std::set<JobId>& selected_jobs) {
     std::vector<Frame> requests;
@@ -53,7 +56,9 @@ void wait_for_jobs(TreeClient& tree, const std::vector<JobId>& job_ids,
     }
   };
   const auto make_requests = [&] { return make_requests_for(pending_jobs); };
+  bool has_all_past_results = false;
   tree.exchange_frames(make_requests, [&](const Frame& frame) {
+    has_all_past_results |= frame.type == kFrameType<wire::RequestsCommitted>;
     if (const auto result = unpack_header<wire::JobFinishedT>(frame)) {
       if (pending_jobs.erase(result->job_id) != 0) results.emplace(result->job_id, result);
     } else if (const auto* unknown = get_header<wire::UnknownJob>(frame)) {
@@ -64,7 +69,7 @@ void wait_for_jobs(TreeClient& tree, const std::vector<JobId>& job_ids,
         results.emplace(unknown->job_id(), std::nullopt);
       }
     }
-    return pending_jobs.empty();
+    return pending_jobs.empty() || (waits_for_any && has_all_past_results && !results.empty());
   });
 }
 
@@ -113,7 +118,7 @@ std::optional<std::string> find_reported_job(const std::string& path) {
 }
 
 // For a job that the tree has forgotten, or that has finished before the tree was lost.
-int report_logged_result(JobId job_id, const LoggedResult& result, bool needs_report) {
+int report_logged_result(JobId job_id, const StoredOutcome& result, bool needs_report) {
   if (result.exit_status != 0 || result.message.find(kWarningSeparator) != std::string::npos) {
     print_diagnostic("banyan: job {}: {}\n", job_id, result.message);
   }
@@ -123,10 +128,32 @@ int report_logged_result(JobId job_id, const LoggedResult& result, bool needs_re
   return result.exit_status == 0 ? kLaunchFailureStatus : result.exit_status;
 }
 
+// The first of job_ids that `results` has, as a list.
+std::vector<JobId> select_first_job(const std::vector<JobId>& job_ids, const auto& results) {
+  const auto job = std::ranges::find_if(job_ids, [&](JobId id) { return results.contains(id); });
+  return job == job_ids.end() ? std::vector<JobId>() : std::vector{*job};
+}
+
+// The unfinished ones, in the order of submission. Throws if no job has the name.
+std::vector<JobId> find_named_jobs(TreeClient& tree, const std::string& name,
+                                   const std::vector<JobId>& candidate_ids) {
+  const std::set<JobId> candidates(candidate_ids.begin(), candidate_ids.end());
+  std::vector<JobId> job_ids;
+  bool has_match = false;
+  for (const wire::JobSummaryT& job : fetch_jobs(tree)) {
+    if (job.name != name || (!candidates.empty() && !candidates.contains(job.job_id))) continue;
+    has_match = true;
+    if (job.end_time_ms == 0) job_ids.push_back(job.job_id);
+  }
+  if (has_match) return job_ids;
+  throw std::runtime_error(fmt::format("{} has the name {:?}",
+                                       candidates.empty() ? "no job" : "none of these jobs", name));
+}
+
 }  // namespace
 
-int execute_wait_command(const std::string& tree_path, const std::vector<JobId>& job_ids,
-                         const std::optional<std::string>& report_path) {
+int execute_wait_command(const std::string& tree_path, std::vector<JobId> job_ids,
+                         const std::optional<std::string>& report_path, bool waits_for_any) {
   if (report_path && job_ids.size() > 1) {
     throw UsageError("--report takes one job, not {}", job_ids.size());
   }
@@ -147,7 +174,8 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
     TreeClient tree(tree_path, client_timing::kClientTimeout, /*is_long_lived=*/true,
                     /*check_interruption=*/{}, TreeRelease::kAny);
     log_sync.set_tree(tree.get_tree_file(), tree.get_description().hosts);
-    wait_for_jobs(tree, job_ids, std::nullopt, results);
+    wait_for_jobs(tree, job_ids, std::nullopt, results, waits_for_any);
+    if (waits_for_any) job_ids = select_first_job(job_ids, results);
     if (const auto& result = results.at(job_ids.front()); report && result) {
       report->check_separate(*result);
       report->truncate_file();
@@ -164,9 +192,23 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
     }
     tree_failure = fmt::format("the tree file {} does not exist", tree_path);
   }
-  std::map<JobId, LoggedResult> logged_results;
-  if (!std::ranges::all_of(job_ids, [&](JobId job_id) { return results[job_id].has_value(); })) {
-    logged_results = find_logged_results(tree_path, /*is_tree_running=*/!tree_failure);
+  std::set<JobId> missing_jobs;
+  for (const JobId job_id : job_ids) {
+    if (!results[job_id]) missing_jobs.insert(job_id);
+  }
+  const StoredOutcomes logged_results =
+      missing_jobs.empty()
+          ? StoredOutcomes()
+          : find_past_results(tree_path, missing_jobs, /*is_tree_running=*/!tree_failure);
+  if (waits_for_any && tree_failure) {
+    std::erase_if(job_ids, [&](JobId id) { return !results[id] && !logged_results.contains(id); });
+    if (job_ids.empty())
+      throw std::runtime_error("none of the jobs has a result, and " + *tree_failure);
+  }
+  if (waits_for_any) {
+    job_ids.resize(1);
+    fmt::print("{}\n", job_ids.front());
+    os::check_result(std::fflush(stdout), "cannot write to stdout");
   }
   int first_status = 0;
   for (const JobId job_id : job_ids) {
@@ -195,9 +237,12 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
   return first_status;
 }
 
-int execute_kill_command(const std::string& tree_path, const std::vector<JobId>& job_ids,
-                         int signal_number) {
+int execute_kill_command(const std::string& tree_path, std::vector<JobId> job_ids,
+                         const std::optional<std::string>& name, int signal_number) {
+  if (job_ids.empty() && !name) throw UsageError("kill needs a JOB or --name; see --help");
   TreeClient tree(tree_path);
+  if (name) job_ids = find_named_jobs(tree, *name, job_ids);
+  if (job_ids.empty()) return 0;
   if (!std::set{SIGTERM, SIGINT, SIGQUIT, SIGKILL}.contains(signal_number)) {
     return signal_jobs(tree, job_ids, signal_number);
   }

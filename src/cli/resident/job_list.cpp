@@ -17,21 +17,6 @@ using Hosts = std::vector<std::string>;
 
 constexpr size_t kMaxHostRangeCount = 2;
 
-std::vector<wire::JobSummaryT> fetch_jobs(TreeClient& tree) {
-  std::vector<wire::JobSummaryT> jobs;
-  const auto make_requests = [&] {
-    jobs.clear();
-    return std::vector{make_frame(wire::ListJobsT{})};
-  };
-  tree.exchange_frames(make_requests, [&](const Frame& frame) {
-    const auto list = unpack_header<wire::JobListT>(frame);
-    if (!list) return false;
-    for (const auto& job : list->jobs) jobs.push_back(std::move(*job));
-    return list->is_last;
-  });
-  return jobs;
-}
-
 Hosts list_hosts(const wire::JobSummaryT& job, const Hosts& tree_hosts) {
   Hosts hosts;
   for (const NodeIndex node : IndexSet::from_wire(job.nodes).to_vector()) {
@@ -54,6 +39,8 @@ Json convert_job(const wire::JobSummaryT& job, const Hosts& tree_hosts) {
           {"phase", job.phase},
           {"is_detached", job.is_detached},
           {"rank_count", job.rank_count},
+          {"priority", job.priority},
+          {"pending_dependency_count", job.pending_dependency_count},
           {"attempt_count", job.attempt_count},
           {"nodes", IndexSet::from_wire(job.nodes).to_vector()},
           {"hosts", list_hosts(job, tree_hosts)},
@@ -80,6 +67,9 @@ void print_table(const std::vector<wire::JobSummaryT>& jobs, const Hosts& tree_h
   for (const wire::JobSummaryT& job : jobs) {
     const std::string hosts = format_host_ranges(list_hosts(job, tree_hosts), kMaxHostRangeCount);
     std::string outcome = job.end_time_ms == 0 ? "-" : std::to_string(job.exit_status);
+    if (job.pending_dependency_count != 0) {
+      outcome += fmt::format(" after {} other job(s)", job.pending_dependency_count);
+    }
     if (!job.reason.empty()) outcome += " " + job.reason.substr(0, job.reason.find('\n'));
     fmt::print(kRow, job.job_id, job.name, job.member_index, job.phase, job.attempt_count,
                format_time(job.submission_time_ms), format_time(job.start_time_ms),
@@ -88,6 +78,21 @@ void print_table(const std::vector<wire::JobSummaryT>& jobs, const Hosts& tree_h
 }
 
 }  // namespace
+
+std::vector<wire::JobSummaryT> fetch_jobs(TreeClient& tree) {
+  std::vector<wire::JobSummaryT> jobs;
+  const auto make_requests = [&] {
+    jobs.clear();
+    return std::vector{make_frame(wire::ListJobsT{})};
+  };
+  tree.exchange_frames(make_requests, [&](const Frame& frame) {
+    const auto list = unpack_header<wire::JobListT>(frame);
+    if (!list) return false;
+    for (const auto& job : list->jobs) jobs.push_back(std::move(*job));
+    return list->is_last;
+  });
+  return jobs;
+}
 
 int execute_jobs_command(const std::string& tree_path, bool is_json) {
   TreeClient tree(tree_path);

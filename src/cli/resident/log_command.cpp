@@ -1,16 +1,23 @@
 #include <fmt/format.h>
+#include <poll.h>
 
+#include <csignal>
 #include <filesystem>
 
 #include "cli/resident/commands.hpp"
 #include "cli/resident/event_log.hpp"
+#include "cli/resident/tree_client.hpp"
 #include "cli/text/usage_error.hpp"
+#include "cli/watch/log_follower.hpp"
 #include "event_log/event_line.hpp"
 #include "os/io/log_file.hpp"
 #include "os/io/system_error.hpp"
 
 namespace banyan::cli {
 namespace {
+
+constexpr std::chrono::milliseconds kFilePollInterval{100};
+constexpr uint64_t kPollsPerRootRequest = 10;
 
 std::string format_event(EventLine event) {
   std::string subject = event.job_id == 0 ? "" : fmt::format("job {} ", event.job_id);
@@ -30,16 +37,87 @@ std::set<std::string> read_file_events(const std::string& path) {
   return lines;
 }
 
-}  // namespace
-
-int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,
-                        bool is_json) {
-  if (!tree_path && log_path.empty()) throw UsageError("log needs --tree FILE or a log file");
-  for (const std::string& line :
-       tree_path ? read_tree_events(*tree_path) : read_file_events(log_path)) {
+void print_events(const std::set<std::string>& lines, bool is_json) {
+  for (const std::string& line : lines) {
     fmt::print("{}\n", is_json ? line : format_event(parse_event_line(line).value_or(EventLine{})));
   }
   os::check_result(std::fflush(stdout), "cannot write to stdout");
+}
+
+// So that `log --follow | head` ends although no further event comes.
+void wait_for_next_poll() {
+  pollfd output{.fd = STDOUT_FILENO, .events = 0};
+  if (::poll(&output, 1, kFilePollInterval.count()) <= 0) return;
+  std::raise(SIGPIPE);
+  throw std::system_error(EPIPE, std::generic_category(), "cannot write to stdout");
+}
+
+// Until the run's tree has stopped.
+void follow_file(const std::string& path, bool is_json) {
+  if (!std::filesystem::is_regular_file(path)) throw UsageError("{} is not a file", path);
+  LogTail tail([file_path = std::filesystem::canonical(path)](size_t size_bytes) {
+    return os::read_single_log_file(file_path, size_bytes == 0 ? os::kMaxLogFileBytes : size_bytes);
+  });
+  for (EventFilter filter;; wait_for_next_poll()) {
+    const std::set<std::string> lines = filter.select_new_lines(tail.read_new_content());
+    print_events(lines, is_json);
+    if (!lines.empty() &&
+        parse_event_line(*lines.rbegin()).value_or(EventLine{}).type == "tree_stopped")
+      return;
+  }
+}
+
+// Until the tree has ended. The root has the events that are not in this host's file.
+void follow_tree(const std::string& tree_path, bool is_json) {
+  if (!std::filesystem::exists(tree_path))
+    return print_events(read_tree_events(tree_path), is_json);
+  const uint64_t incarnation = read_tree_file(tree_path).root.incarnation;
+  LogTail file_tail([path = get_event_log_path(tree_path)](size_t size_bytes) {
+    return os::read_log_file(path, {.tail_size_bytes = size_bytes});
+  });
+  LogTail root_tail([&](size_t size_bytes) {
+    return fetch_root_log(tree_path, {.tail_size_bytes = size_bytes});
+  });
+  EventFilter filter;
+  for (uint64_t poll_count = 0;; ++poll_count, wait_for_next_poll()) {
+    bool has_ended = false;
+    std::string content;
+    bool is_complete = false;
+    if (poll_count % kPollsPerRootRequest == 0) {
+      is_complete = filter.is_full();
+      if (is_complete) {
+        file_tail.rewind();
+        root_tail.rewind();
+      }
+      try {
+        has_ended = !holds_tree(tree_path, incarnation);
+        if (!has_ended) content = root_tail.read_new_content() + '\n';
+      } catch (const TreeLostError& error) {
+        has_ended = error.state == TreeLostError::State::kGone;
+        is_complete = false;
+      } catch (const VersionMismatchError&) {
+        throw;
+      } catch (const std::runtime_error&) {
+        is_complete = false;  // the root's file system is blocked, or the tree file has just gone
+      }
+    }
+    content += file_tail.read_new_content();
+    print_events(filter.select_new_lines(content), is_json);
+    if (has_ended) return;
+    if (is_complete) filter.forget_other_lines(content);
+  }
+}
+
+}  // namespace
+
+int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,
+                        bool is_json, bool follows) {
+  if (!tree_path && log_path.empty()) throw UsageError("log needs --tree FILE or a log file");
+  if (follows) {
+    tree_path ? follow_tree(*tree_path, is_json) : follow_file(log_path, is_json);
+  } else {
+    print_events(tree_path ? read_tree_events(*tree_path) : read_file_events(log_path), is_json);
+  }
   return 0;
 }
 

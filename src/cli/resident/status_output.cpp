@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "cli/resident/rank_status_output.hpp"
 #include "core/base/host_ranges.hpp"
@@ -33,6 +34,31 @@ std::vector<std::pair<std::string, IndexSet>> group_nodes(const wire::TreeStatus
           {"drained", IndexSet::from_wire(tree.drained_nodes) & all_nodes}};
 }
 
+// Indexed by node. A dead node has no slots, and a drained one no free ones.
+struct Slots {
+  std::vector<uint32_t> used_counts;
+  std::vector<uint32_t> free_counts;
+};
+
+Slots count_slots(const wire::TreeStatusT& tree) {
+  const IndexSet dead_nodes = IndexSet::from_wire(tree.dead_nodes);
+  const IndexSet drained_nodes = IndexSet::from_wire(tree.drained_nodes);
+  Slots slots;
+  for (uint32_t node = 0; node < std::min(tree.slot_counts.size(), tree.used_slot_counts.size());
+       ++node) {
+    const uint32_t used_count = dead_nodes.contains(node) ? 0 : tree.used_slot_counts[node];
+    const bool is_open = !dead_nodes.contains(node) && !drained_nodes.contains(node);
+    slots.used_counts.push_back(used_count);
+    slots.free_counts.push_back(is_open ? std::max(tree.slot_counts[node], used_count) - used_count
+                                        : 0);
+  }
+  return slots;
+}
+
+uint64_t sum_counts(const std::vector<uint32_t>& counts) {
+  return std::accumulate(counts.begin(), counts.end(), uint64_t{0});
+}
+
 std::string format_nodes(const wire::TreeStatusT& tree) {
   if (tree.hosts.empty()) return fmt::format("  launching: {}\n", tree.launch_progress);
   std::string text;
@@ -47,7 +73,9 @@ std::string format_nodes(const wire::TreeStatusT& tree) {
     }
     text += '\n';
   }
-  return text;
+  const Slots slots = count_slots(tree);
+  return text + fmt::format("  {:<15}{} used, {} free\n", "slots:", sum_counts(slots.used_counts),
+                            sum_counts(slots.free_counts));
 }
 
 const wire::JobRanksT* find_ranks(const TreeSnapshot& snapshot, const wire::JobStatusT& job) {
@@ -108,6 +136,11 @@ Json convert_tree(const TreeSnapshot& snapshot) {
               {"launch_progress", tree.launch_progress},
               {"hosts", tree.hosts}};
   for (const auto& [state, nodes] : group_nodes(tree)) result[state + "_nodes"] = nodes.to_vector();
+  const Slots slots = count_slots(tree);
+  result["used_slot_count"] = sum_counts(slots.used_counts);
+  result["free_slot_count"] = sum_counts(slots.free_counts);
+  result["used_slots"] = slots.used_counts;
+  result["free_slots"] = slots.free_counts;
   result["jobs"] = Json::array();
   for (const auto& job : tree.jobs) {
     Json& entry = result["jobs"].emplace_back(convert_job(*job));

@@ -16,10 +16,16 @@ constexpr std::chrono::seconds kRootExitTimeout{3};
 TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search_timeout,
                        bool is_long_lived, std::function<void()> check_interruption,
                        TreeRelease release)
+    : TreeClient(tree_path, read_tree_file(tree_path), /*dead_nodes=*/{}, search_timeout,
+                 is_long_lived, std::move(check_interruption), release) {}
+
+TreeClient::TreeClient(const std::string& tree_path, TreeFile tree, const IndexSet& dead_nodes,
+                       std::chrono::seconds search_timeout, bool is_long_lived,
+                       std::function<void()> check_interruption, TreeRelease release)
     : tree_path_(tree_path),
       search_timeout_(search_timeout),
       check_interruption_(std::move(check_interruption)),
-      tree_(read_tree_file(tree_path)),
+      tree_(std::move(tree)),
       transport_(context_, tree_.key,
                  [this]() -> Transport& {
                    network_.emplace(context_, context_,
@@ -28,6 +34,7 @@ TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search
                  }),
       connection_(scheduler_, transport_, tree_.root, tree_.nodes) {
   connection_.set_search_timeout(search_timeout);
+  connection_.set_dead_nodes(dead_nodes);
   connection_.set_long_lived(is_long_lived);
   bool is_connected = false;
   run_until(is_connected, {.on_connected = [&] { is_connected = true; }});
@@ -73,12 +80,13 @@ void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callba
     }
     throw TreeLostError(
         TreeLostError::State::kGone,
-        fmt::format("the tree of {} is not running: {}", tree_path_, failure->detail));
+        fmt::format("the tree of {} is not running: {}", tree_path_, failure->detail), *failure);
   }
   throw TreeLostError(
       failure->is_partly_gone ? TreeLostError::State::kPartlyGone : TreeLostError::State::kUnknown,
       fmt::format("cannot reach the tree of {} within {} s: {}", tree_path_,
-                  search_timeout_.count(), failure->detail));
+                  search_timeout_.count(), failure->detail),
+      *failure);
 }
 
 void TreeClient::exchange_frames(const std::function<std::vector<Frame>()>& make_requests,

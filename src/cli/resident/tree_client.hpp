@@ -18,9 +18,17 @@ class TreeLostError : public std::runtime_error {
     kUnknown,
   };
 
-  TreeLostError(State state, const std::string& message) : runtime_error(message), state(state) {}
+  TreeLostError(State state, const std::string& message,
+                const RootConnection::Failure& failure = {})
+      : runtime_error(message),
+        state(state),
+        is_stop_confirmed(failure.is_stop_confirmed),
+        unrefused_nodes(failure.unrefused_nodes) {}
 
   State state;
+  // As in RootConnection::Failure.
+  bool is_stop_confirmed;
+  IndexSet unrefused_nodes;
 };
 
 class VersionMismatchError : public std::runtime_error {
@@ -44,6 +52,10 @@ class TreeClient {
                       std::chrono::seconds search_timeout = client_timing::kClientTimeout,
                       bool is_long_lived = false, std::function<void()> check_interruption = {},
                       TreeRelease release = TreeRelease::kSame);
+  // For a tree whose file may be gone. It counts as ended without a refusal from dead_nodes.
+  TreeClient(const std::string& tree_path, TreeFile tree, const IndexSet& dead_nodes,
+             std::chrono::seconds search_timeout, bool is_long_lived,
+             std::function<void()> check_interruption, TreeRelease release);
 
   // Sends the requests, and again on each new link, until they are answered. They must be
   // idempotent.

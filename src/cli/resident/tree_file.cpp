@@ -195,12 +195,15 @@ std::string resolve_tree_path(const std::string& path) {
   return target;
 }
 
-void check_tree_file_path(const std::string& path) {
+void check_tree_file_path(const std::string& path, bool is_replaced) {
   if (std::error_code error; std::filesystem::is_symlink(path, error)) {
     throw UsageError("{} is another user's symbolic link, or part of a loop", path);
   }
-  if (::access(path.c_str(), F_OK) == 0 && !is_empty_file(path)) {
-    throw UsageError("{0} exists; `banyan stop --tree {0}` ends its tree and removes it", path);
+  if (!is_replaced && ::access(path.c_str(), F_OK) == 0 && !is_empty_file(path)) {
+    throw UsageError(
+        "{0} exists; `banyan stop --tree {0}` ends its tree and removes it, and `start --resume` "
+        "continues the queue of one that has ended",
+        path);
   }
   const TemporaryFile probe(path);
 }

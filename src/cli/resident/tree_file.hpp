@@ -43,8 +43,8 @@ bool holds_tree(const std::string& path, uint64_t first_root_incarnation);
 // All of these throw UsageError.
 TreeFile parse_tree_file(std::string_view content);
 TreeFile read_tree_file(const std::string& path);
-// Checks that create_tree_file can succeed.
-void check_tree_file_path(const std::string& path);
+// Checks that create_tree_file can succeed, with is_replaced once the file is removed.
+void check_tree_file_path(const std::string& path, bool is_replaced = false);
 // Checks that `pattern`, as in JobSpec.stdout_path, names neither the tree file nor its event log.
 void check_separate_from_tree(std::string_view option_name, const std::string& pattern,
                               const std::string& tree_path);

@@ -14,6 +14,7 @@
 #include "cli/resident/root_relay.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
+#include "core/admission/job_ledger.hpp"
 #include "core/admission/submitter.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/job/slot_allocation.hpp"
@@ -98,6 +99,60 @@ std::optional<wire::JobFinishedT> find_launch_outcome(const Frame& frame) {
   return result;
 }
 
+// The confirmed jobs of a `run --detach`, which it stores itself if the root has not.
+class ConfirmedJobs {
+ public:
+  ConfirmedJobs(const LaunchPlan& plan, const wire::SubmitOptionsT& options, EventLogSync& log_sync)
+      : plan_(plan), options_(options), log_sync_(log_sync) {}
+
+  void add_job(JobId job_id) {
+    if (job_ids_.insert(job_id).second) log_sync_.add_submission(job_id, options_.submission_id);
+  }
+  void add_start(JobId job_id) { started_job_ids_.insert(job_id); }
+  void add_commit(const wire::TreeDescriptionT& tree, const wire::RequestsCommittedT& commit) {
+    term_ = tree.term;
+    last_order_ = commit.last_order;
+    stored_count_ = commit.has_unstored_jobs ? stored_count_ : job_ids_.size();
+  }
+  void store_jobs(const wire::TreeDescriptionT& tree) {
+    if (std::exchange(stored_count_, job_ids_.size()) == job_ids_.size()) return;
+    const QueueOwner owner{tree.queue_id, tree.queue_generation};
+    const auto failure = log_sync_.write_to_store(owner, [&](const QueueDirectory& directory) {
+      directory.add_submission(owner, term_, last_order_, options_.submission_id,
+                               encode_records(tree));
+    });
+    if (!failure) return;
+    print_diagnostic("banyan: {} confirmed job(s) are not stored for `start --resume`: {}\n",
+                     job_ids_.size(), *failure);
+  }
+
+ private:
+  std::string encode_records(const wire::TreeDescriptionT& tree) const {
+    const auto now = std::chrono::system_clock::now().time_since_epoch();
+    JobLedger ledger;
+    ledger.add_submission(options_);
+    for (const JobPlan& job : plan_.jobs) {
+      if (!job_ids_.contains(job.spec.job_id)) continue;
+      ledger.add_job(options_.submission_id, job.spec, now / std::chrono::milliseconds(1))
+          .is_interrupted = started_job_ids_.contains(job.spec.job_id);
+    }
+    return StoredQueue{.hosts = tree.hosts,
+                       .submissions = {{options_.submission_id,
+                                        ledger.find_submission(options_.submission_id)->entry}},
+                       .jobs = std::move(ledger.get_jobs())}
+        .encode_records();
+  }
+
+  const LaunchPlan& plan_;
+  const wire::SubmitOptionsT& options_;
+  EventLogSync& log_sync_;
+  std::set<JobId> job_ids_;
+  std::set<JobId> started_job_ids_;
+  size_t stored_count_ = 0;
+  uint32_t term_ = 0;
+  uint64_t last_order_ = 0;
+};
+
 // Lets the nodes append to a file that the launcher would otherwise write.
 void move_to_nodes(std::string& launcher_path, std::string& node_path) {
   if (launcher_path.empty()) return;
@@ -155,7 +210,8 @@ wire::SubmitOptionsT make_submit_options(const RunRequest& request, const Launch
           .excluded_nodes = find_host_nodes(tree, request.placement.excluded_hosts).to_wire(),
           .name = request.job_name,
           .reshape_run_size = get_reshape_run_size(request.placement),
-          .keeps_node_count = request.placement.node_count.has_value()};
+          .keeps_node_count = request.placement.node_count.has_value(),
+          .priority = request.priority};
 }
 
 RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::SubmitOptionsT& options) {
@@ -209,11 +265,11 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
   int exit_status = 0;
   std::set<std::string> reported_reasons;
   std::set<JobId> unconfirmed_jobs;
-  const auto on_committed = [&] {
+  ConfirmedJobs confirmed_jobs(plan, options, log_sync);
+  const auto on_committed = [&](const wire::RequestsCommittedT& commit) {
     is_committed = true;
-    for (const JobId job_id : std::exchange(unconfirmed_jobs, {})) {
-      log_sync.add_submission(job_id, options.submission_id);
-    }
+    for (const JobId job_id : std::exchange(unconfirmed_jobs, {})) confirmed_jobs.add_job(job_id);
+    confirmed_jobs.add_commit(tree.get_description(), commit);
   };
   const auto on_frame = [&](const Frame& frame) {
     if (const auto result = unpack_header<wire::JobFinishedT>(frame)) log_sync.add_result(*result);
@@ -222,8 +278,9 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
     }
     const auto outcome = find_launch_outcome(frame);
     // A job's start can be confirmed before the submission of the last member.
-    if (outcome && outcome->exit_status == 0 && unconfirmed_jobs.erase(outcome->job_id) != 0) {
-      log_sync.add_submission(outcome->job_id, options.submission_id);
+    if (outcome && outcome->exit_status == 0) {
+      confirmed_jobs.add_job(outcome->job_id);
+      confirmed_jobs.add_start(outcome->job_id);
     }
     if (!outcome || pending_jobs.erase(outcome->job_id) == 0 || outcome->exit_status == 0) return;
     if (reported_reasons.insert(outcome->reason).second) {
@@ -232,12 +289,13 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
     if (exit_status == 0) exit_status = outcome->exit_status;
   };
   Submitter submitter(tree.get_scheduler(), tree.get_connection(), options,
-                      {.on_frame = on_frame, .on_committed = on_committed});
+                      {.on_frame = on_frame, .on_final_answer = on_committed});
   // The root knows of the submission before a reader of the ids can ask for one.
   submitter.request_commit();
   for (size_t offset = 0; offset < plan.jobs.size(); offset += kPrintedIdBatchSize) {
     while (!is_committed && !submitter.has_failed()) tree.get_context().run_one();
     if (const auto& failure = submitter.get_failure()) {
+      confirmed_jobs.store_jobs(tree.get_description());
       if (!reported_reasons.contains(*failure)) print_diagnostic("banyan: {}\n", *failure);
       return exit_status == 0 ? kLaunchFailureStatus : exit_status;
     }
@@ -263,9 +321,12 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
       }
       index += members.size();
     }
-    while (!is_committed && !pending_jobs.empty()) tree.get_context().run_one();
+    while (!is_committed && !submitter.has_failed()) tree.get_context().run_one();
     // A signal or a write error ends the command here.
-    if (TerminationDeferral::has_signal() || error_number != 0) log_sync.sync_log();
+    if (TerminationDeferral::has_signal() || error_number != 0) {
+      confirmed_jobs.store_jobs(tree.get_description());
+      log_sync.sync_log();
+    }
     std::signal(SIGPIPE, pipe_handler);
     if (error_number == EPIPE) std::raise(SIGPIPE);
     if (error_number != 0) {
@@ -275,6 +336,7 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
   while (!pending_jobs.empty() && !(returns_once_queued && is_committed)) {
     tree.get_context().run_one();
   }
+  confirmed_jobs.store_jobs(tree.get_description());
   return exit_status;
 }
 

@@ -7,6 +7,8 @@
 #include <cctype>
 #include <charconv>
 #include <cmath>
+#include <csignal>
+#include <cstring>
 #include <map>
 #include <optional>
 #include <string>
@@ -99,6 +101,48 @@ uint64_t parse_size(std::string_view text) {
     throw UsageError("{:?} is not a positive size such as 64K, 512M or 4G", text);
   }
   return size_bytes;
+}
+
+int parse_signal(const std::string& text) {
+  const char* name = text.c_str() + (::strncasecmp(text.c_str(), "SIG", 3) == 0 ? 3 : 0);
+  for (int number = 1; number <= SIGRTMAX; ++number) {
+    const char* abbreviation = ::sigabbrev_np(number);
+    if (text == std::to_string(number) ||
+        (abbreviation != nullptr && ::strcasecmp(name, abbreviation) == 0)) {
+      return number;
+    }
+  }
+  throw UsageError("{:?} is not a signal, such as USR1 or 10", text);
+}
+
+WarningSignal parse_warning_signal(const std::string& text) {
+  constexpr std::chrono::seconds kDefaultLeadTime{60};
+  if (text.starts_with("B:") || text.starts_with("R:")) {
+    throw UsageError("{:?}: every rank gets the signal, so omit {}", text, text.substr(0, 2));
+  }
+  const size_t offset = text.find('@');
+  return {parse_signal(text.substr(0, offset)),
+          offset == std::string::npos ? kDefaultLeadTime
+                                      : parse_positive_duration(text.substr(offset + 1))};
+}
+
+std::vector<uint64_t> parse_job_ids(std::string_view text) {
+  constexpr std::string_view kSeparators = ",: \t\r\n";
+  std::vector<uint64_t> job_ids;
+  for (size_t start = text.find_first_not_of(kSeparators); start != std::string_view::npos;) {
+    const size_t end = text.find_first_of(kSeparators, start);
+    job_ids.push_back(parse_integer(text.substr(start, end - start), 1, UINT64_MAX));
+    start = text.find_first_not_of(kSeparators, end);
+  }
+  if (job_ids.empty()) throw UsageError("{:?} has no job id", text);
+  return job_ids;
+}
+
+int32_t parse_priority(std::string_view text) {
+  int32_t priority = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), priority);
+  if (error == std::errc{} && end == text.end()) return priority;
+  throw UsageError("{:?} is not an integer from {} to {}", text, INT32_MIN, INT32_MAX);
 }
 
 uint16_t parse_port(std::string_view text) {

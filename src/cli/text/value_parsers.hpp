@@ -19,6 +19,11 @@ struct PortRange {
   uint16_t last = 0;
 };
 
+struct WarningSignal {
+  int signal_number = 0;
+  Duration lead_time{};
+};
+
 // A decimal integer in [minimum, maximum]. Leading zeros do not select octal.
 uint64_t parse_integer(std::string_view text, uint64_t minimum, uint64_t maximum);
 
@@ -29,6 +34,15 @@ std::vector<IndexRange> parse_index_ranges(std::string_view text, uint32_t max_i
 // "50ms", "1.5s", "10m", "2h", "1d", "200us", a number of seconds, or "HH:MM:SS".
 Duration parse_duration(std::string_view text);
 Duration parse_positive_duration(std::string_view text);
+
+// A number, or a name with or without SIG.
+int parse_signal(const std::string& text);
+// "SIGNAL@TIME", or "SIGNAL" for 60 s as in Slurm.
+WarningSignal parse_warning_signal(const std::string& text);
+
+// Separated by commas, colons or white space.
+std::vector<uint64_t> parse_job_ids(std::string_view text);
+int32_t parse_priority(std::string_view text);
 
 // A positive number of bytes, with an optional binary unit: "64K", "1.5GiB", "512MB".
 uint64_t parse_size(std::string_view text);

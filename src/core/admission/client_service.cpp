@@ -2,7 +2,6 @@
 #include "core/admission/client_service.hpp"
 
 #include <array>
-#include <csignal>
 
 #include "core/admission/client_timing.hpp"
 #include "core/admission/ensemble_sizes.hpp"
@@ -14,24 +13,19 @@ namespace banyan {
 namespace {
 
 constexpr const char* kDescriptionKey = "description";
-constexpr const char* kStopKey = "stop";
-constexpr const char* kStopReason = "the tree was stopped";
 // Bounds what is queued for a stopped client.
 constexpr uint32_t kMaxUnansweredHeartbeatCount = 4096;
-// A job list or event log is sent in parts of about this size.
-constexpr size_t kAnswerPartBytes = size_t{1} << 20;
 // Per link. A kill of this many jobs waits neither for bulk updates nor for a silent node.
 constexpr uint64_t kMaxUnthrottledAbortCount = 16;
-// Longer than one outage.
-constexpr std::chrono::seconds kLogReceiptTimeout{5};
-constexpr std::chrono::milliseconds kHandoverInterval{500};
+// Of events that the root cannot write. The jobs that it has accepted add theirs beyond this.
+constexpr size_t kMaxUnwrittenEventBytes = size_t{32} << 20;
 
 // The requests of `stop`, `wait` and `log`, which a client of any release may send.
 bool is_stable_request(const Frame& frame) {
   constexpr std::array kTypes{kFrameType<wire::ClientHeartbeat>, kFrameType<wire::CommitRequest>,
                               kFrameType<wire::WatchJob>,        kFrameType<wire::ReleaseResults>,
                               kFrameType<wire::LogRequest>,      kFrameType<wire::LogReceipt>,
-                              kFrameType<wire::StopRequest>};
+                              kFrameType<wire::StopRequest>,     kFrameType<wire::QueueReceipt>};
   return std::ranges::count(kTypes, frame.type) != 0;
 }
 
@@ -46,6 +40,10 @@ wire::TreeDescriptionT load_description(const RecordStore& records) {
 
 void ClientService::save_description(Root& root, const wire::TreeDescriptionT& description) {
   root.control_tree.records.set_record(kDescriptionKey, make_frame(description));
+}
+
+void ClientService::hold_queue(Root& root) {
+  root.control_tree.records.set_record(kHoldKey, make_frame(wire::DetachTreeT{}));
 }
 
 ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, Ports ports)
@@ -73,17 +71,29 @@ ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, 
 }
 
 void ClientService::add_job_handlers() {
-  requests_.add_handler<wire::SubmitOptionsT>(
-      [this](LinkId link, const wire::SubmitOptionsT& options) {
-        if (is_stopping_ && queue_.get_ledger().find_submission(options.submission_id) == nullptr) {
-          send_after_commit(link, make_frame(wire::SubmissionRefusedT{.reason = kStopReason}));
-        } else {
-          open_session(link, options);
-        }
-      });
+  requests_.add_handler<wire::SubmitOptionsT>([this](LinkId link,
+                                                     const wire::SubmitOptionsT& options) {
+    const bool is_new = queue_.get_ledger().find_submission(options.submission_id) == nullptr;
+    if (is_new && is_stopping_) {
+      send_after_commit(link, make_frame(wire::SubmissionRefusedT{.reason = kStopReason}));
+    } else if (is_new && ports_.get_unwritten_event_bytes() > kMaxUnwrittenEventBytes) {
+      send_after_commit(
+          link, make_frame(wire::SubmissionRefusedT{
+                    .reason = fmt::format(
+                        "the root on {} cannot write its event log, and has over {} MiB of "
+                        "events in memory; make the log writable, or stop the tree to save them",
+                        ports_.root_host, kMaxUnwrittenEventBytes >> 20)}));
+    } else {
+      open_session(link, options);
+    }
+  });
   requests_.add_handler<wire::JobSpecT>([this](LinkId link, const wire::JobSpecT& spec) {
     submit_job(link, spec);
-    if (!is_stopping_) return;
+    const auto session = sessions_.find(clients_.at(link).submission_id);
+    if (!is_stopping_ ||
+        (keeps_queue_ && session != sessions_.end() && session->second.is_detached)) {
+      return;
+    }
     queue_.abort_job(
         {.job_id = spec.job_id, .exit_status = kLaunchFailureStatus, .reason = kStopReason});
   });
@@ -91,6 +101,7 @@ void ClientService::add_job_handlers() {
       std::bind_front(&ClientService::consume_output, this));
   requests_.add_handler<wire::WatchJob>(
       [this](LinkId link, const wire::WatchJob& request) { watch_job(link, request.job_id()); });
+  requests_.add_handler<wire::JobQueryT>(std::bind_front(&ClientService::send_job_states, this));
   requests_.add_handler<wire::ReleaseResultsT>(
       [this](LinkId, const wire::ReleaseResultsT& request) {
         for (const JobId job_id : request.job_ids) queue_.get_ledger().release_result(job_id);
@@ -140,19 +151,32 @@ void ClientService::add_tree_handlers() {
       [this](LinkId link, const wire::EnsembleSizesRequest&) {
         send_after_quorum(link, make_frame(load_ensemble_sizes(root_.control_tree.records)));
       });
-  requests_.add_handler<wire::LogRequest>([this](LinkId link, const wire::LogRequest& request) {
+  requests_.add_handler<wire::LogRequestT>([this](LinkId link, const wire::LogRequestT& request) {
     ports_.read_event_log(
-        request.omits_untrusted_files(),
-        [this, link](const std::string& content) { send_event_log(link, content); });
+        request, [this, link](const std::string& content) { send_event_log(link, content); });
   });
   requests_.add_handler<wire::DrainNodesT>([this](LinkId, const wire::DrainNodesT& request) {
     const IndexSet& dead_nodes = root_.control_tree.mesh.get_view().dead_nodes;
     queue_.set_nodes_drained(IndexSet::from_wire(request.nodes) - dead_nodes, request.is_drained);
   });
-  requests_.add_handler<wire::StopRequest>([this](LinkId link, const wire::StopRequest&) {
+  requests_.add_handler<wire::StopRequest>([this](LinkId link, const wire::StopRequest& request) {
     clients_.at(link).has_requested_stop = true;
+    clients_.at(link).accepts_queue = request.keeps_queue();
     has_stop_request_ = true;
-    stop_tree("banyan stop");
+    if (request.keeps_queue() && is_stopping_ && !keeps_queue_) {
+      send_frame(link, make_frame(wire::SubmissionRefusedT{
+                           .reason = "another banyan stop is already ending the queued jobs"}));
+      return;
+    }
+    // A plain stop gives up the queue that nobody has been able to store.
+    if (!request.keeps_queue()) awaits_queue_receipt_ = false;
+    stop_tree(request.keeps_queue() ? "banyan stop --keep-queue" : "banyan stop",
+              request.keeps_queue());
+    if (request.keeps_queue()) awaits_queue_receipt_ = true;
+  });
+  requests_.add_handler<wire::QueueReceipt>([this](LinkId, const wire::QueueReceipt&) {
+    awaits_queue_receipt_ = false;
+    if (stop_timer_.is_pending()) stop_timer_.start({}, [this] { stop_daemons_once_saved(); });
   });
   requests_.add_handler<wire::LogReceipt>([this](LinkId link, const wire::LogReceipt&) {
     uint32_t& pending_count = clients_.at(link).pending_log_receipt_count;
@@ -170,6 +194,7 @@ void ClientService::greet_client(LinkId link, const wire::ClientHelloT& hello) {
     close_link(link, "it has another version");
     return;
   }
+  release_queue();
   clients_.at(link).has_other_version = has_other_version;
   clients_.at(link).knows_stable_protocol = hello.knows_stable_protocol;
   const View& view = root_.control_tree.mesh.get_view();
@@ -180,15 +205,25 @@ void ClientService::greet_client(LinkId link, const wire::ClientHelloT& hello) {
 }
 
 void ClientService::confirm_requests(LinkId link, const wire::CommitRequestT& request) {
-  const auto confirm = [this, link, request] {
+  const auto send_answer = [this, link, request,
+                            last_order = queue_.get_ledger().get_last_order()](bool is_stored) {
     if (!clients_.contains(link)) return;
-    send_frame(link, make_frame(wire::RequestsCommittedT{.request_count = request.request_count}));
+    send_frame(link, make_frame(wire::RequestsCommittedT{.request_count = request.request_count,
+                                                         .has_unstored_jobs = !is_stored,
+                                                         .last_order = last_order}));
     Client& client = clients_.at(link);
     // A dismissal before its first job would cancel the submission's reservation.
     const auto* submission = queue_.get_ledger().find_submission(client.submission_id);
     client.is_waiting =
         !request.has_more && (submission == nullptr || !submission->job_ids.empty());
     dismissal_timer_.start_unless_pending({}, [this] { dismiss_surplus_clients(); });
+  };
+  // The last answer covers a detached submission's earlier jobs too.
+  const auto session = sessions_.find(clients_.at(link).submission_id);
+  const bool needs_store = session != sessions_.end() && session->second.is_detached &&
+                           request.request_count != 0 && !request.has_more;
+  const auto confirm = [this, send_answer, needs_store] {
+    needs_store ? queue_.get_recorder().run_after_store(send_answer) : send_answer(true);
   };
   // The commit must cover the throttled aborts.
   if (request.has_more || clients_.at(link).abort_count > kMaxUnthrottledAbortCount) {
@@ -202,12 +237,23 @@ void ClientService::accept_clients() {
   transport_.set_handler(this);
   // The first root has term 0. A successor may have clients before it has any job.
   if (root_.control_tree.mesh.get_view().get_term() != 0) expect_returning_clients();
-  if (root_.control_tree.records.find_record(kStopKey) == nullptr) {
-    queue_.start_admission();
-  } else {
+  const RecordStore& records = root_.control_tree.records;
+  const bool is_held = records.find_record(kHoldKey) != nullptr;
+  if (!is_held) queue_.start_recording();
+  if (const Frame* stop = records.find_record(kStopKey)) {
+    keeps_queue_ = get_header<wire::StopRequest>(*stop)->keeps_queue();
     start_stopping();
+  } else if (!is_held) {
+    queue_.start_admission();
   }
   send_heartbeats();
+}
+
+void ClientService::release_queue() {
+  if (is_stopping_ || root_.control_tree.records.find_record(kHoldKey) == nullptr) return;
+  root_.control_tree.records.erase_record(kHoldKey);
+  queue_.start_recording();
+  queue_.start_admission();
 }
 
 void ClientService::on_frame(LinkId link, const Frame& frame) {
@@ -309,11 +355,29 @@ void ClientService::route_job_frame(SubmissionId submission_id, JobId job_id, co
   stop_tree_if_idle();
 }
 
+// A submitter that has not reconnected yet has no open submission.
+bool ClientService::may_receive_detached_jobs() const {
+  return queue_.expects_detached_jobs() || return_timer_.is_pending();
+}
+
+void ClientService::send_job_states(LinkId link, const wire::JobQueryT& query) {
+  wire::JobStatesT states{.may_be_submitted = may_receive_detached_jobs()};
+  for (const JobId job_id : query.job_ids) {
+    const wire::JobEntryT* job = queue_.get_ledger().find_job(job_id);
+    if (job == nullptr) {
+      states.unknown_job_ids.push_back(job_id);
+    } else if (!job->spec && job->result->exit_status == 0) {
+      states.successful_job_ids.push_back(job_id);
+    }
+  }
+  const Frame frame = make_frame(states);
+  states.unknown_job_ids.empty() ? send_after_commit(link, frame) : send_after_quorum(link, frame);
+}
+
 void ClientService::watch_job(LinkId link, JobId job_id) {
   const wire::JobEntryT* job = queue_.get_ledger().find_job(job_id);
   if (job == nullptr) {
-    // A submitter that has not reconnected yet has no open submission.
-    const bool may_be_submitted = queue_.expects_detached_jobs() || return_timer_.is_pending();
+    const bool may_be_submitted = may_receive_detached_jobs();
     send_after_quorum(link, make_frame(wire::UnknownJobT{.job_id = job_id,
                                                          .may_be_submitted = may_be_submitted}));
   } else if (job->spec) {
@@ -356,81 +420,6 @@ void ClientService::record_kill(SubmissionId requester, JobId job_id) {
   if (session != sessions_.end() && requester != job->submission_id) {
     session->second.killed_jobs.insert(job_id);
   }
-}
-
-void ClientService::stop_tree(std::string_view cause) {
-  if (is_stopping_) return;
-  root_.control_tree.records.set_record(kStopKey, make_frame(wire::StopRequestT{}));
-  queue_.get_decision_log().log_event({.type = "tree_stopping", .message = std::string(cause)});
-  start_stopping();
-}
-
-void ClientService::start_stopping() {
-  is_stopping_ = true;
-  queue_.stop_admission();
-  for (const JobId job_id : queue_.get_unfinished_jobs()) {
-    record_kill(/*requester=*/0, job_id);
-    queue_.abort_job_throttled(
-        {.job_id = job_id, .exit_status = kSignalStatusBase + SIGTERM, .reason = kStopReason});
-  }
-  stop_tree_if_idle();
-}
-
-void ClientService::expect_returning_clients() {
-  return_timer_.start(client_timing::kReturnTimeout, [this] { stop_tree_if_idle(); });
-}
-
-void ClientService::stop_tree_if_idle() {
-  if (is_stopping_ && queue_.is_idle() && !return_timer_.is_pending()) {
-    run_after_commit([this] { stop_timer_.start({}, [this] { stop_daemons_once_saved(); }); });
-  }
-}
-
-// This process has the last copy of the unwritten events. If `banyan stop` is killed before it has
-// saved them, the tree remains until the log is writable or another `banyan stop` takes them.
-void ClientService::stop_daemons_once_saved() {
-  const std::string lines = ports_.get_unwritten_events ? ports_.get_unwritten_events() : "";
-  if (lines.empty() || !has_stop_request_ || has_log_receipt_) {
-    root_.shutdown.stop_subtree();
-    return;
-  }
-  for (auto& [link, client] : clients_) {
-    if (!client.has_requested_stop || client.pending_log_receipt_count != 0) continue;
-    ++client.pending_log_receipt_count;
-    send_event_log(link, lines);
-  }
-  stop_timer_.start(kHandoverInterval, [this] { stop_daemons_once_saved(); });
-}
-
-void ClientService::send_unwritten_events(std::function<void()> task) {
-  const std::string lines = ports_.get_unwritten_events ? ports_.get_unwritten_events() : "";
-  for (auto& [link, client] : clients_) {
-    if (lines.empty() || !client.has_requested_stop) continue;
-    ++client.pending_log_receipt_count;
-    send_event_log(link, lines);
-  }
-  log_receipt_tasks_.push_back(std::move(task));
-  check_log_receipts();
-}
-
-void ClientService::check_log_receipts() {
-  if (std::ranges::any_of(clients_, [](const auto& entry) {
-        return entry.second.pending_log_receipt_count != 0;
-      })) {
-    log_receipt_timer_.start_unless_pending(kLogReceiptTimeout, [this] {
-      for (auto& [link, client] : clients_) client.pending_log_receipt_count = 0;
-      check_log_receipts();
-    });
-    return;
-  }
-  log_receipt_timer_.cancel();
-  for (const auto& task : std::exchange(log_receipt_tasks_, {})) task();
-}
-
-void ClientService::report_tree_stopped() {
-  const Frame frame = root_.shutdown.has_timed_out() ? make_frame(wire::TreeStoppingT{})
-                                                     : make_frame(wire::TreeStoppedT{});
-  for (const auto& [link, client] : clients_) send_frame(link, frame);
 }
 
 }  // namespace banyan

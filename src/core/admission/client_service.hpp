@@ -23,26 +23,35 @@ class ClientService : private LinkHandler {
  public:
   struct Ports {
     StatusSource collect_status;
-    std::function<void(bool omits_untrusted_files, std::function<void(const std::string&)>)>
+    std::function<void(const wire::LogRequestT&, std::function<void(const std::string&)>)>
         read_event_log;
     std::function<void(const std::vector<std::string>& hosts)> set_event_hosts;
     std::string root_host;
     size_t max_link_count = SIZE_MAX;
     // The lines of the event log whose write has failed.
     std::function<std::string()> get_unwritten_events;
+    // Of the events that the root keeps in memory. Above a limit, submissions are refused.
+    std::function<size_t()> get_unwritten_event_bytes = [] { return 0; };
   };
 
   // Keeps the tree's description for the ClientService of this root and of later ones.
   static void save_description(Root& root, const wire::TreeDescriptionT& description);
+
+  // Until release_queue, or the first client, no job starts and the queue store is not written:
+  // `banyan start` has yet to record that this tree owns the queue. Call it before the constructor.
+  static void hold_queue(Root& root);
 
   // Attaches `queue` to `root`. On a new root, construct it before the runs are restored.
   ClientService(Transport& transport, Root& root, JobQueue& queue, Ports ports);
 
   // On a new root, call this once the runs are restored.
   void accept_clients();
+  void release_queue();
+  const wire::TreeDescriptionT& get_description() const { return description_; }
   const std::string& get_host_name(NodeIndex node) const { return description_.hosts.at(node); }
-  // Ends all jobs and then the tree. Once the stop is committed, any later root completes it.
-  void stop_tree(std::string_view cause);
+  // Ends the jobs and then the tree. Once the stop is committed, any later root completes it. With
+  // keeps_queue, detached jobs lose only their current attempt, and wait in the queue store.
+  void stop_tree(std::string_view cause, bool keeps_queue);
   // Sends the unwritten events to the clients that have requested the stop. Runs `task` after
   // their receipts or a timeout, or at once if nothing is sent.
   void send_unwritten_events(std::function<void()> task);
@@ -51,16 +60,24 @@ class ClientService : private LinkHandler {
 
   // For JobQueue::Ports.
   void route_job_frame(SubmissionId submission_id, JobId job_id, const Frame& frame);
+  void stop_tree_if_idle();
   bool can_start_job(SubmissionId submission_id) const;
   bool is_output_pending(SubmissionId submission_id) const;
 
  private:
+  static constexpr const char* kHoldKey = "hold";
+  static constexpr const char* kStopKey = "stop";
+  static constexpr const char* kStopReason = "the tree was stopped";
+  // A job list, event log or queue is sent in parts of about this size.
+  static constexpr size_t kAnswerPartBytes = size_t{1} << 20;
+
   struct Client {
     SubmissionId submission_id = 0;
     std::set<JobId> watched_jobs;
     bool has_other_version = false;
     bool knows_stable_protocol = false;
     bool has_requested_stop = false;
+    bool accepts_queue = false;  // it can store a QueueContent, and has not been sent one
     uint32_t pending_log_receipt_count = 0;
     uint64_t abort_count = 0;
     bool is_waiting = false;    // its requests are committed
@@ -103,8 +120,13 @@ class ClientService : private LinkHandler {
   void watch_job(LinkId link, JobId job_id);
   void record_kill(SubmissionId requester, JobId job_id);
   void start_stopping();
-  void stop_tree_if_idle();
+  bool is_drained() const;
+  void store_final_queue();
   void stop_daemons_once_saved();
+  void hand_over_queue();
+  void stop_daemons_once_logged();
+  void send_job_states(LinkId link, const wire::JobQueryT& query);
+  bool may_receive_detached_jobs() const;
   void check_log_receipts();
   void expect_returning_clients();
 
@@ -133,6 +155,9 @@ class ClientService : private LinkHandler {
   std::map<SubmissionId, Session> sessions_;
   std::map<JobId, std::set<LinkId>> watchers_;
   bool is_stopping_ = false;
+  bool keeps_queue_ = false;
+  bool is_storing_final_queue_ = false;
+  bool awaits_queue_receipt_ = false;  // unless the root's own write succeeds
   bool has_stop_request_ = false;
   bool has_log_receipt_ = false;
   Timer heartbeat_timer_;

@@ -214,7 +214,7 @@ std::optional<uint64_t> ClientService::find_waiting_order(const Client& client) 
 }
 
 void ClientService::dismiss_surplus_clients() {
-  if (clients_.size() <= ports_.max_link_count || (is_stopping_ && queue_.is_idle())) return;
+  if (clients_.size() <= ports_.max_link_count || is_drained()) return;
   size_t link_count = 0;
   std::set<std::pair<uint64_t, LinkId>, std::greater<>> candidates;
   for (const auto& [link, client] : clients_) {

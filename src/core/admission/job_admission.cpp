@@ -235,11 +235,12 @@ void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
                                           kMinOutputWindowBytes, kMaxOutputWindowBytes);
   }
   spec.output_suffix = get_retry_suffix(job.entry.retry_count);
-  reduce_time_limit(spec, scheduler_.get_time() - job.submission_time);
+  set_run_time_limit(job, spec);
 
   const JobMap map = JobMap::from_blocks(spec.map).value_or(JobMap{});
   job.entry.start_time_ms = ports_.get_wall_time_ms();
   add_run(job, map);
+  recorder_.record_job(job.entry);
   log_job_event(
       job.entry, "job_started", map.get_all_nodes(),
       fmt::format("attempt {} with {} rank(s)", job.entry.retry_count + 1, map.get_rank_count()));
@@ -249,14 +250,15 @@ void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
                              (is_first_cold_run ? tree_launch_duration_ : Duration()));
 }
 
-void JobQueue::add_run(Job& job, JobMap map) {
-  waiting_jobs_.erase(get_queue_key(job));
+void JobQueue::add_run(Job& job, JobMap map, Duration age) {
+  dequeue_job(job);
   running_jobs_.emplace(job.get_run_id(), &job);
   ++run_counts_[job.entry.submission_id];
   pool_->add_job(map);
   job.run_map = std::move(map);
   job.has_freed_slots = false;
   job.input_progress.reset();
+  schedule_warning_signal(job, age);
 }
 
 void JobQueue::free_slots(Job& job) {

@@ -50,7 +50,10 @@ void JobLedger::add_submission(const wire::SubmitOptionsT& options) {
   const auto [entry, is_new] = submissions_.try_emplace(options.submission_id);
   if (!is_new) return;
   entry->second.entry.options = std::make_unique<wire::SubmitOptionsT>(options);
-  trim_history(get_history(entry->second));
+}
+
+void JobLedger::forget_old_results(SubmissionId submission_id) {
+  trim_history(get_history(submissions_.at(submission_id)));
 }
 
 void JobLedger::set_expects_jobs(SubmissionId submission_id, bool expects_jobs) {
@@ -102,14 +105,20 @@ std::vector<std::string> JobLedger::get_environment(const wire::JobEntryT& job) 
 
 Duration JobLedger::get_age(JobId job_id) const { return records_->get_age(get_job_key(job_id)); }
 
+void JobLedger::save_entry(RecordStore& records, const wire::SubmissionEntryT& entry) {
+  records.set_record(get_submission_key(entry.options->submission_id), make_frame(entry));
+}
+
+void JobLedger::save_entry(RecordStore& records, const wire::JobEntryT& entry) {
+  records.set_record(get_job_key(entry.job_id), make_frame(entry));
+}
+
 void JobLedger::save_job(const wire::JobEntryT& job) {
-  if (records_ != nullptr) records_->set_record(get_job_key(job.job_id), make_frame(job));
+  if (records_ != nullptr) save_entry(*records_, job);
 }
 
 void JobLedger::save_submission(const Submission& submission) {
-  if (records_ == nullptr) return;
-  records_->set_record(get_submission_key(submission.get_options().submission_id),
-                       make_frame(submission.entry));
+  if (records_ != nullptr) save_entry(*records_, submission.entry);
 }
 
 void JobLedger::finish_job(wire::JobEntryT& job, const wire::JobFinishedT& result,

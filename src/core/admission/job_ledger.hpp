@@ -37,14 +37,23 @@ class JobLedger {
   // Loads the entries in `records`, and saves all changes there.
   void attach_records(RecordStore& records, LogThrottle& throttle);
 
-  // Ignores a known submission. May erase finished ones.
+  // For attach_records to load. A job's submission comes first.
+  static void save_entry(RecordStore& records, const wire::SubmissionEntryT& entry);
+  static void save_entry(RecordStore& records, const wire::JobEntryT& entry);
+
+  // Ignores a known submission.
   void add_submission(const wire::SubmitOptionsT& options);
+  // Changes are saved with the submission's next update.
+  wire::SubmitOptionsT& get_mutable_options(SubmissionId submission_id) {
+    return *submissions_.at(submission_id).entry.options;
+  }
   // A submission is not forgotten while it expects jobs. Ignores an unknown submission_id.
   void set_expects_jobs(SubmissionId submission_id, bool expects_jobs);
   wire::JobEntryT& add_job(SubmissionId submission_id, wire::JobSpecT spec, int64_t time_ms);
   void save_job(const wire::JobEntryT& job);
   void finish_job(wire::JobEntryT& job, const wire::JobFinishedT& result, int64_t time_ms);
-  // These two may erase finished submissions.
+  // These three may erase finished submissions, the first those of the same kind as submission_id.
+  void forget_old_results(SubmissionId submission_id);
   void release_result(JobId job_id);
   void release_submission(SubmissionId submission_id);
 
@@ -52,6 +61,7 @@ class JobLedger {
   const Submission* find_submission(SubmissionId submission_id) const;
   std::map<JobId, wire::JobEntryT>& get_jobs() { return jobs_; }
   const std::map<SubmissionId, Submission>& get_submissions() const { return submissions_; }
+  uint64_t get_last_order() const { return last_order_; }
   // The time since the submission of a job that was loaded from the records.
   Duration get_age(JobId job_id) const;
   // Of an unfinished job.

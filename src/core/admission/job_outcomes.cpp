@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "core/admission/job_queue.hpp"
-#include "core/admission/result_message.hpp"
+#include "core/job/result_message.hpp"
 
 namespace banyan {
 namespace {
@@ -46,6 +46,7 @@ void JobQueue::route_frame(JobId run_id, const Frame& frame) {
   if (const auto phase = unpack_header<wire::PhaseEndedT>(frame);
       phase && phase->phase == wire::Phase::Started) {
     replay_input(*job);
+    send_due_warning_signal(*job);
   }
   ports_.send_to_submitter(job->entry.submission_id, job->entry.job_id,
                            translate_frame<wire::RankOutputT, wire::PhaseEndedT, wire::WarningT,
@@ -79,10 +80,16 @@ void JobQueue::end_run(Job& job, wire::JobFinishedT result) {
   free_slots(job);
   const JobMap map = std::exchange(job.run_map, std::nullopt).value_or(JobMap{});
   pool_->remove_job(map);
+  job.warning_timer.cancel();
   running_jobs_.erase(job.get_run_id());
   if (--run_counts_.at(job.entry.submission_id) == 0) run_counts_.erase(job.entry.submission_id);
   schedule_admission();
 
+  if (std::exchange(job.is_withdrawn, false) && !job.entry.is_cancelled) {
+    job.entry.start_time_ms = 0;
+    requeue_job(job);
+    return;
+  }
   if (result.node_job_capacity != 0 && !job.entry.is_cancelled) {
     handle_refusal(job, result);
     return;
@@ -152,9 +159,10 @@ void JobQueue::end_attempt(Job& job, const wire::JobFinishedT& result) {
 
 void JobQueue::requeue_job(Job& job) {
   ++job.entry.run_index;
-  ledger_.save_job(job.entry);
+  save_job(job);
   waiting_jobs_.emplace(get_queue_key(job), &job);
   schedule_admission();
+  ports_.on_job_requeued();
 }
 
 void JobQueue::wait_for_lease(Job& job) {
@@ -182,16 +190,21 @@ void JobQueue::finish_job(Job& job, wire::JobFinishedT result) {
     if (pattern.empty() || std::ranges::count(result.output_patterns, pattern) > 0) continue;
     result.output_patterns.push_back(pattern);
   }
-  waiting_jobs_.erase(get_queue_key(job));
+  if (!get_options(job).is_detached) --attached_job_count_;
+  dequeue_job(job);
   jobs_.erase(entry.job_id);
   schedule_admission();
   ledger_.finish_job(entry, result, ports_.get_wall_time_ms());
-  if (ledger_.find_submission(entry.submission_id)->unfinished_count == 0) {
+  recorder_.record_result(entry);
+  if (const auto* submission = ledger_.find_submission(entry.submission_id);
+      submission->unfinished_count == 0) {
     node_outcomes_.erase(entry.submission_id);
+    if (!submission->expects_jobs) remove_dependencies(entry.submission_id);
   }
   log_job_event(entry, "job_finished", IndexSet::from_wire(result.nodes), describe_result(result),
                 result.exit_status);
   ports_.send_to_submitter(entry.submission_id, entry.job_id, make_frame(result));
+  resolve_dependents(entry);
 }
 
 }  // namespace banyan

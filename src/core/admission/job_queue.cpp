@@ -1,6 +1,8 @@
 // The part of JobQueue that takes jobs and requests, and describes them.
 #include "core/admission/job_queue.hpp"
 
+#include <ranges>
+
 #include "core/base/event_log.hpp"
 #include "wire/store_generated.h"
 
@@ -25,6 +27,7 @@ JobQueue::Job::Job(wire::JobEntryT& entry, Scheduler& scheduler)
     : entry(entry),
       shape(JobMap::from_blocks(entry.spec->map).value_or(JobMap{})),
       time_limit_timer(scheduler),
+      warning_timer(scheduler),
       lease_timer(scheduler) {}
 
 JobQueue::JobQueue(Scheduler& scheduler, Ports ports)
@@ -54,6 +57,12 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
     const Job* job = find_running_job(run_id);
     return job != nullptr && ports_.is_output_pending(job->entry.submission_id);
   };
+  // After a power loss, a job whose ranks have started must not count as one that never ran.
+  ports.run_before_start = [this](JobId run_id, std::function<void()> task) {
+    const Job* job = find_running_job(run_id);
+    if (job == nullptr || !get_options(*job).is_detached) return task();
+    recorder_.run_after_store([task = std::move(task)](bool /*is_stored*/) { task(); });
+  };
   ports.get_environment = [this](JobId run_id) {
     const Job* job = find_running_job(run_id);
     return job == nullptr ? std::vector<std::string>() : make_run_environment(*job);
@@ -70,6 +79,7 @@ void JobQueue::attach_root(Root& root, std::vector<uint32_t> slot_counts) {
       });
   root.control_tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
     if (newly_dead_nodes.empty()) return;
+    recorder_.record_nodes();
     for (const auto& [run_id, job] : running_jobs_) {
       report_input_progress(*job);
     }
@@ -112,12 +122,15 @@ void JobQueue::attach_resident_tree(Root& root, std::vector<uint32_t> slot_count
   decision_log_.attach_resident_tree(root.control_tree);
   throttle_.attach_announcer(root.control_tree.announcer);
   ledger_.attach_records(root.control_tree.records, throttle_);
+  for (const auto& [submission_id, submission] : ledger_.get_submissions()) {
+    if (submission.unfinished_count != 0) add_dependencies(submission_id);
+  }
   for (auto& [job_id, entry] : ledger_.get_jobs()) {
     if (!entry.spec) continue;
-    Job& job = track_job(entry, ledger_.get_age(job_id));
+    Job& job = track_job(entry, ledger_.get_age(job_id) + milliseconds(entry.previous_age_ms));
     if (auto run = root.jobs.find_recorded_run(job.get_run_id())) {
       entry.start_time_ms = ports_.get_wall_time_ms() - run->age / milliseconds(1);
-      add_run(job, std::move(run->map));
+      add_run(job, std::move(run->map), run->age);
     } else {
       wait_for_lease(job);
     }
@@ -125,17 +138,18 @@ void JobQueue::attach_resident_tree(Root& root, std::vector<uint32_t> slot_count
 }
 
 void JobQueue::start_admission() {
+  settle_loaded_jobs();
   is_admitting_ = true;
   load_suspensions();
-  // Nodes may have died during a new root's recovery.
-  if (!root_->control_tree.mesh.get_view().dead_nodes.empty()) refuse_oversized_jobs();
+  // Nodes may have died during a new root's recovery, and a resumed queue may have fewer.
+  refuse_oversized_jobs();
   admit_jobs();
 }
 
 std::optional<std::string> JobQueue::open_submission(const wire::SubmitOptionsT& options) {
   close_submission(options.submission_id);
   const JobLedger::Submission* known = ledger_.find_submission(options.submission_id);
-  const size_t queued_count = waiting_jobs_.size() + reserved_job_count_;
+  const size_t queued_count = waiting_jobs_.size() + blocked_jobs_.size() + reserved_job_count_;
   if (known == nullptr && options.is_resumed) return "the tree has forgotten the jobs";
   if (known == nullptr && queued_count + options.job_count > kMaxQueuedJobCount) {
     return fmt::format("the tree's queue is full: it has {} of {} jobs, and no room for {} more",
@@ -144,11 +158,19 @@ std::optional<std::string> JobQueue::open_submission(const wire::SubmitOptionsT&
   const size_t known_count = known == nullptr ? 0 : known->job_ids.size();
   const auto missing_count =
       static_cast<uint32_t>(options.job_count - std::min<size_t>(known_count, options.job_count));
+  if (missing_count != 0) {
+    if (auto refusal = check_dependencies(known == nullptr ? options : known->get_options())) {
+      return refusal;
+    }
+  }
   reserved_job_count_ += missing_count;
   open_submissions_[options.submission_id] = {.missing_job_count = missing_count,
                                               .has_found_tree_idle = jobs_.empty()};
   ledger_.add_submission(options);
   ledger_.set_expects_jobs(options.submission_id, missing_count != 0);
+  if (missing_count != 0) add_dependencies(options.submission_id);
+  // Only now, because a dependency may be among them.
+  if (known == nullptr) ledger_.forget_old_results(options.submission_id);
   return std::nullopt;
 }
 
@@ -158,6 +180,8 @@ void JobQueue::close_submission(SubmissionId submission_id) {
   reserved_job_count_ -= entry.mapped().missing_job_count;
   ledger_.set_expects_jobs(submission_id, false);
   const JobLedger::Submission* submission = ledger_.find_submission(submission_id);
+  if (submission == nullptr || submission->unfinished_count == 0)
+    remove_dependencies(submission_id);
   if (submission != nullptr && submission->job_ids.empty()) {
     ledger_.release_submission(submission_id);
   }
@@ -184,12 +208,15 @@ void JobQueue::add_job(SubmissionId submission_id, wire::JobSpecT spec) {
   Job& job = track_job(ledger_.add_job(submission_id, std::move(spec), ports_.get_wall_time_ms()),
                        /*age=*/{});
   if (is_last) ledger_.set_expects_jobs(submission_id, false);
+  recorder_.record_new_job(job.entry);
   if (get_options(job).is_detached) {
     log_job_event(job.entry, "job_submitted", {}, fmt::format("{} rank(s)", job.entry.rank_count));
   }
   if (tree_failure_) {
     tree_failure_->job_id = job_id;
     abort_job(*tree_failure_);
+  } else if (const std::string& failure = get_options(job).dependency_failure; !failure.empty()) {
+    finish_job(job, {.exit_status = kLaunchFailureStatus, .reason = failure});
   } else if (root_ != nullptr &&
              (translate_map_ ? pin_job(job) : !refuse_if_oversized(job, /*is_throttled=*/false))) {
     if (waiting_jobs_.size() == 1 || is_last) {
@@ -204,21 +231,38 @@ void JobQueue::add_job(SubmissionId submission_id, wire::JobSpecT spec) {
 JobQueue::Job& JobQueue::track_job(wire::JobEntryT& entry, Duration age) {
   Job& job = jobs_.try_emplace(entry.job_id, entry, scheduler_).first->second;
   job.submission_time = scheduler_.get_time() - age;
-  waiting_jobs_.emplace(get_queue_key(job), &job);
-  if (entry.spec->parent_job_id != 0 && !get_options(job).is_detached) {
-    child_jobs_.emplace(entry.order, entry.job_id);
+  job.priority = get_options(job).priority;
+  if (is_blocked(entry.submission_id)) {
+    blocked_jobs_.emplace(entry.order, &job);
+  } else {
+    waiting_jobs_.emplace(get_queue_key(job), &job);
   }
-  if (entry.spec->time_limit_ms == 0) return job;
-  job.time_limit_timer.start(milliseconds(entry.spec->time_limit_ms) - age, [this, &job] {
-    job.entry.is_cancelled = true;
-    if (job.run_map) return;  // the JobCoordinator ends it
-    abort_job_throttled(
-        {.job_id = job.entry.job_id,
-         .exit_status = kTimeLimitStatus,
-         .reason = fmt::format("{}{}", kTimeLimitReason,
-                               root_ == nullptr ? "" : " while the job was queued")});
-  });
+  if (!get_options(job).is_detached) {
+    ++attached_job_count_;
+    if (entry.spec->parent_job_id != 0) child_jobs_.emplace(entry.order, entry.job_id);
+  }
+  start_time_limit(job);
   return job;
+}
+
+void JobQueue::dequeue_job(const Job& job) {
+  waiting_jobs_.erase(get_queue_key(job));
+  blocked_jobs_.erase(job.entry.order);
+}
+
+void JobQueue::save_job(const Job& job) {
+  ledger_.save_job(job.entry);
+  recorder_.record_job(job.entry);
+}
+
+// From 1. It counts from both ends, because a new job is usually near one.
+size_t JobQueue::find_queue_position(const Job& job) const {
+  auto earlier = waiting_jobs_.lower_bound(get_queue_key(job));
+  auto later = earlier;
+  for (size_t count = 0;; ++count, --earlier, ++later) {
+    if (earlier == waiting_jobs_.begin()) return count + 1;
+    if (later == waiting_jobs_.end()) return waiting_jobs_.size() - count + 1;
+  }
 }
 
 // Retries may use the slots that a member without some of its nodes has on the others.
@@ -262,11 +306,15 @@ void JobQueue::report_waiting_jobs(SubmissionId submission_id) {
   }
   if (jobs.empty()) return;
   const Job& first = *jobs.front();
+  const auto dependencies = pending_dependencies_.find(submission_id);
   const std::string text = fmt::format(
-      "{}waiting for {} (position {} in the queue)",
+      "{}waiting for {}",
       job_ids.size() == 1 ? "" : fmt::format("{} of {} members are ", jobs.size(), job_ids.size()),
-      first.needs_drained_node ? "drained nodes to be resumed" : "free slots",
-      std::distance(waiting_jobs_.begin(), waiting_jobs_.find(get_queue_key(first))) + 1);
+      dependencies != pending_dependencies_.end()
+          ? fmt::format("{} other job(s) to succeed", dependencies->second.size())
+          : fmt::format("{} (position {} in the queue)",
+                        first.needs_drained_node ? "drained nodes to be resumed" : "free slots",
+                        find_queue_position(first)));
   log_job_event(first.entry, "job_queued", {}, text);
   send_warning(first, text);
 }
@@ -303,7 +351,7 @@ void JobQueue::abort_job(wire::AbortJobT request) {
     finish_job(*job, make_abort_result(job->entry, request));
     return;
   }
-  if (!std::exchange(job->entry.is_cancelled, true)) ledger_.save_job(job->entry);
+  if (!std::exchange(job->entry.is_cancelled, true)) save_job(*job);
   request.job_id = job->get_run_id();
   root_->jobs.abort_job(request);
 }
@@ -317,7 +365,7 @@ void JobQueue::abort_job_throttled(wire::AbortJobT request) {
 }
 
 void JobQueue::finish_job_throttled(Job& job, wire::JobFinishedT result) {
-  waiting_jobs_.erase(get_queue_key(job));
+  dequeue_job(job);
   schedule_admission();
   throttle_.run_task([this, job_id = job.entry.job_id, result = std::move(result)] {
     if (Job* unfinished_job = find_job(job_id)) finish_job(*unfinished_job, result);
@@ -407,6 +455,9 @@ std::optional<JobId> JobQueue::find_run_id(JobId job_id) const {
 std::vector<JobId> JobQueue::get_unfinished_jobs() const {
   std::vector<JobId> job_ids;
   job_ids.reserve(jobs_.size());
+  // A dependent precedes its dependencies, so that its own cause ends it.
+  for (const auto& [order, job] : std::views::reverse(blocked_jobs_))
+    job_ids.push_back(job->entry.job_id);
   for (const auto& [key, job] : waiting_jobs_) job_ids.push_back(job->entry.job_id);
   for (const auto& [run_id, job] : running_jobs_) job_ids.push_back(job->entry.job_id);
   return job_ids;
@@ -415,6 +466,7 @@ std::vector<JobId> JobQueue::get_unfinished_jobs() const {
 void JobQueue::complete_status(wire::TreeStatusT& status) const {
   if (pool_) {
     status.drained_nodes = (pool_->get_drained_nodes() & pool_->get_live_nodes()).to_wire();
+    pool_->describe_slots(status);
   }
   for (const auto& job : status.jobs) {
     const auto entry = running_jobs_.find(job->job_id);
@@ -422,11 +474,13 @@ void JobQueue::complete_status(wire::TreeStatusT& status) const {
     job->job_id = entry->second->entry.job_id;
     job->is_detached = get_options(*entry->second).is_detached;
   }
-  for (const auto& [key, job] : waiting_jobs_) {
+  const auto add_job_status = [&](const Job& job) {
     status.jobs.push_back(
-        make_job_status(*job->entry.spec, root_ == nullptr ? "launching" : "queued"));
-    status.jobs.back()->is_detached = get_options(*job).is_detached;
-  }
+        make_job_status(*job.entry.spec, root_ == nullptr ? "launching" : "queued"));
+    status.jobs.back()->is_detached = get_options(job).is_detached;
+  };
+  for (const auto& [key, job] : waiting_jobs_) add_job_status(*job);
+  for (const auto& [order, job] : blocked_jobs_) add_job_status(*job);
 }
 
 std::unique_ptr<wire::JobSummaryT> JobQueue::summarize_job(const wire::JobEntryT& entry) const {
@@ -441,7 +495,11 @@ std::unique_ptr<wire::JobSummaryT> JobQueue::summarize_job(const wire::JobEntryT
       .attempt_count = entry.retry_count,
       .submission_time_ms = entry.submission_time_ms,
       .start_time_ms = entry.start_time_ms,
-      .end_time_ms = entry.end_time_ms});
+      .end_time_ms = entry.end_time_ms,
+      .priority = ledger_.get_submissions().at(entry.submission_id).get_options().priority});
+  if (blocked_jobs_.contains(entry.order) && pending_dependencies_.contains(entry.submission_id)) {
+    summary->pending_dependency_count = pending_dependencies_.at(entry.submission_id).size();
+  }
   if (!entry.spec) {
     summary->phase = "finished";
     summary->attempt_count = entry.result->attempt_count;

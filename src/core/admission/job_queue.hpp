@@ -1,12 +1,13 @@
 // Takes a job from its submission to its one result, in a cold launch and in a resident tree.
 //
+//   blocked   until its dependencies have succeeded
 //   waiting   for the tree to form, for free slots, or for a lost node's lease to expire
 //   running   as a *run* of the JobCoordinator, whose id is the job's plus its run_index
 //   finished  the JobLedger has the result
 //
 // A job waits again if a node refuses its run for lack of resources, or if the run fails and the
-// job has retries left. Jobs start in the order of submission. In a cold launch a job's first
-// attempt has its own nodes, and the slots are those of all first attempts.
+// job has retries left. Jobs start by priority, then in the order of submission. In a cold launch a
+// job's first attempt has its own nodes, and the slots are those of all first attempts.
 #pragma once
 
 #include "core/admission/decision_log.hpp"
@@ -14,7 +15,9 @@
 #include "core/admission/input_progress.hpp"
 #include "core/admission/job_ledger.hpp"
 #include "core/admission/node_pool.hpp"
+#include "core/admission/queue_recorder.hpp"
 #include "core/root.hpp"
+#include "core/stored_queue/stored_queue.hpp"
 
 namespace banyan {
 
@@ -31,6 +34,11 @@ class JobQueue {
     std::function<bool(SubmissionId)> is_output_pending = [](SubmissionId) { return false; };
     // A run has ended with the status of SIGTERM. It precedes the admission of the next one.
     std::function<void()> on_run_terminated = [] {};
+    // A run has ended, and its job waits again.
+    std::function<void()> on_job_requeued = [] {};
+    // Both only in a resident tree. Without the first, the queue ends with the tree.
+    QueueRecorder::WriteFunction write_queue;
+    std::function<std::vector<std::string>()> get_host_names;
   };
   // Renumbers a submitted map for the tree that has formed, or returns why the job cannot run.
   using MapTranslator = std::function<std::optional<std::string>(std::vector<wire::MapBlock>&)>;
@@ -44,9 +52,13 @@ class JobQueue {
   // Both end every job of a cold launch, present and future.
   void abort_all_jobs(int exit_status, const std::string& reason);
   void fail_cold_tree(const std::string& reason);
+  // On the first root, before attach_resident_tree: copies an earlier tree's queue to the records.
+  void import_queue(Root& root, StoredQueue queue, std::function<void()> on_imported);
   // Loads the queue from the records; on a new root, before it restores the runs. slot_counts is as
   // in wire::TreeDescription. Nothing starts before start_admission.
   void attach_resident_tree(Root& root, std::vector<uint32_t> slot_counts);
+  // From this call on, the detached jobs are copied to the queue store.
+  void start_recording();
   void start_admission();
   void stop_admission() { is_admitting_ = false; }
   // Call when Ports::can_start_job may have changed.
@@ -63,6 +75,8 @@ class JobQueue {
   // For a cause that may end thousands of jobs. A waiting job leaves the queue at once, but its
   // result, and with it the update of its record, is a task of get_throttle().
   void abort_job_throttled(wire::AbortJobT request);
+  // Ends the job's run, if it has one, as a failed attempt. A run without ranks does not count.
+  void interrupt_job(wire::AbortJobT request);
   // Returns false if the job has no ranks to receive the signal.
   bool signal_job(wire::SignalJobT request);
   void send_input(JobId job_id, const Frame& frame);
@@ -75,14 +89,17 @@ class JobQueue {
   JobLedger& get_ledger() { return ledger_; }
   LogThrottle& get_throttle() { return throttle_; }
   DecisionLog& get_decision_log() { return decision_log_; }
+  QueueRecorder& get_recorder() { return recorder_; }
   const IndexSet& get_drained_nodes() const { return pool_->get_drained_nodes(); }
   std::optional<JobId> find_run_id(JobId job_id) const;
   std::vector<JobId> get_unfinished_jobs() const;
   // A connected submitter has announced detached jobs that have not arrived.
   bool expects_detached_jobs() const;
   bool is_idle() const { return jobs_.empty(); }
+  bool has_only_waiting_detached_jobs() const;
   bool has_running_job(SubmissionId id) const { return run_counts_.contains(id); }
-  // Adds the drained nodes and the waiting jobs, and gives the running ones their own ids.
+  // Adds the drained nodes, the slots and the waiting jobs, and gives the running ones their own
+  // ids.
   void complete_status(wire::TreeStatusT& status) const;
   std::unique_ptr<wire::JobSummaryT> summarize_job(const wire::JobEntryT& entry) const;
 
@@ -98,10 +115,14 @@ class JobQueue {
     bool has_freed_slots = false;
     bool is_pinned = false;  // to the nodes of `shape`
     bool needs_drained_node = false;
+    bool is_withdrawn = false;  // its run was interrupted before any rank started
+    bool is_warning_due = false;
+    int32_t priority = 0;
     TimePoint submission_time;
     InputHistory input;
     std::optional<InputProgress> input_progress;  // of the run, from its first report
     Timer time_limit_timer;
+    Timer warning_timer;
     Timer lease_timer;
   };
   // While its submitter is connected.
@@ -117,15 +138,21 @@ class JobQueue {
     IndexSet successful_nodes;
   };
   // Pinned jobs come first.
-  using QueueKey = std::pair<bool, uint64_t>;
+  using QueueKey = std::tuple<bool, int64_t, uint64_t>;
 
-  static QueueKey get_queue_key(const Job& job) { return {!job.is_pinned, job.entry.order}; }
+  static QueueKey get_queue_key(const Job& job) {
+    return {!job.is_pinned, -int64_t{job.priority}, job.entry.order};
+  }
   const wire::SubmitOptionsT& get_options(const Job& job) const;
   const std::string& get_name(const wire::JobEntryT& entry) const;
   Job* find_job(JobId job_id);
   Job* find_running_job(JobId run_id);
   void attach_root(Root& root, std::vector<uint32_t> slot_counts);
   Job& track_job(wire::JobEntryT& entry, Duration age);
+  // Takes the job out of waiting_jobs_ or blocked_jobs_.
+  void dequeue_job(const Job& job);
+  void save_job(const Job& job);
+  size_t find_queue_position(const Job& job) const;
   void add_remaining_slots(const JobMap& submitted_map);
   bool pin_job(Job& job);
   void report_waiting_jobs(SubmissionId submission_id);
@@ -135,6 +162,24 @@ class JobQueue {
   void send_warning(const Job& job, std::string text) const;
   void log_job_event(const wire::JobEntryT& entry, std::string type, IndexSet nodes,
                      const std::string& text, std::optional<int> exit_status = {});
+
+  // Returns the reason if the submission depends on an unknown job.
+  std::optional<std::string> check_dependencies(const wire::SubmitOptionsT& options);
+  void add_dependencies(SubmissionId submission_id);
+  void remove_dependencies(SubmissionId submission_id);
+  bool is_blocked(SubmissionId submission_id) const;
+  void resolve_dependents(const wire::JobEntryT& entry);
+  void unblock_jobs(SubmissionId submission_id);
+  void fail_dependents();
+
+  void start_time_limit(Job& job);
+  void set_run_time_limit(const Job& job, wire::JobSpecT& spec) const;
+  void schedule_warning_signal(Job& job, Duration run_age);
+  void send_due_warning_signal(Job& job);
+
+  // Ends the attempts that an earlier tree has left, and the jobs whose dependencies have failed.
+  void settle_loaded_jobs();
+  void end_interrupted_attempt(JobId job_id);
 
   void load_suspensions();
   bool is_suspended(const Job& job) const {
@@ -157,7 +202,7 @@ class JobQueue {
   IndexSet get_avoided_nodes(const Job& job) const;
   std::vector<std::string> make_run_environment(const Job& job) const;
   void start_run(Job& job, std::vector<wire::MapBlock> blocks);
-  void add_run(Job& job, JobMap map);
+  void add_run(Job& job, JobMap map, Duration age = {});
   void free_slots(Job& job);
 
   void route_frame(JobId run_id, const Frame& frame);
@@ -187,11 +232,19 @@ class JobQueue {
   TimePoint creation_time_;
   Duration tree_launch_duration_{};  // of a cold launch; it counts against the launch timeout
   JobLedger ledger_;
+  QueueRecorder recorder_{scheduler_, ledger_};
   std::map<SubmissionId, OpenSubmission> open_submissions_;
   std::map<SubmissionId, NodeOutcomes> node_outcomes_;
   size_t reserved_job_count_ = 0;
   std::map<JobId, Job> jobs_;
+  size_t attached_job_count_ = 0;  // of jobs_
   std::map<QueueKey, Job*> waiting_jobs_;
+  std::map<uint64_t, Job*> blocked_jobs_;  // by order
+  // The unfinished dependencies of each submission that has one, and the same by job.
+  std::map<SubmissionId, std::set<JobId>> pending_dependencies_;
+  std::set<std::pair<JobId, SubmissionId>> dependents_;
+  std::deque<SubmissionId> failed_submissions_;  // whose jobs are still blocked
+  bool is_failing_dependents_ = false;
   std::map<JobId, Job*> running_jobs_;           // by run id
   std::map<SubmissionId, uint32_t> run_counts_;  // without zeros
   Timer admission_timer_;

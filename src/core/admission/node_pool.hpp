@@ -6,6 +6,7 @@
 #include "core/admission/decision_log.hpp"
 #include "core/collectives/control_tree.hpp"
 #include "core/topology/job_map.hpp"
+#include "wire/status_generated.h"
 
 namespace banyan {
 
@@ -24,6 +25,10 @@ class NodePool {
   // Indexed by node; 0 outside of `nodes`.
   std::vector<uint32_t> get_slot_counts(const IndexSet& nodes) const;
   uint32_t get_max_slot_count(const IndexSet& nodes) const;
+  void describe_slots(wire::TreeStatusT& status) const {
+    status.slot_counts = slot_counts_;
+    status.used_slot_counts = rank_counts_;
+  }
   // Whether the job would fit if `nodes` were idle. run_size is as in allocate_slots.
   bool can_hold(const JobMap& shape, uint32_t run_size, const IndexSet& nodes) const;
   // Prefers the least loaded of `nodes`, so that the loss of a node costs as few jobs as possible,

@@ -214,7 +214,9 @@ void RootConnection::end_search() {
 void RootConnection::fail_search(bool is_tree_gone) {
   close_links();
   const bool is_partly_gone = !named_root_ && (is_last_root_gone_ || !refusing_nodes_.empty());
-  callbacks_.on_failed({is_tree_gone, is_partly_gone, last_failure_, is_tree_stopping_});
+  const IndexSet nodes({0, static_cast<uint32_t>(nodes_.size())});
+  callbacks_.on_failed({is_tree_gone, is_partly_gone, last_failure_, is_tree_stopping_,
+                        nodes - refusing_nodes_ - IndexSet::from_wire(description_.dead_nodes)});
 }
 
 void RootConnection::send_hello(LinkId link) {

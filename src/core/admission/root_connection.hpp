@@ -27,6 +27,7 @@ class RootConnection : private LinkHandler {
     bool is_partly_gone;  // a node or the last root has refused it, and no node has answered
     std::string detail;
     bool is_stop_confirmed = false;  // the root or a relay has sent TreeStopping
+    IndexSet unrefused_nodes;        // which are not known to be dead either
   };
   struct Callbacks {
     // A new link has replaced any earlier one, whose last frames in both directions may be lost.
@@ -41,6 +42,8 @@ class RootConnection : private LinkHandler {
 
   void set_callbacks(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
   void set_search_timeout(Duration timeout) { search_timeout_ = timeout; }
+  // These need not refuse a connection for the tree to count as gone.
+  void set_dead_nodes(const IndexSet& nodes) { description_.dead_nodes = nodes.to_wire(); }
   // As in wire::RelayRequest.
   void set_long_lived(bool is_long_lived) { is_long_lived_ = is_long_lived; }
   // Starts a search, unless there is a link or one is in progress.

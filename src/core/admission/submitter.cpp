@@ -154,22 +154,24 @@ void Submitter::request_commit() {
                            .has_more = !unsent_specs_.empty() && !are_jobs_held_}));
 }
 
-void Submitter::handle_commit(uint64_t request_count) {
-  for (; committed_request_count_ < request_count && !uncommitted_requests_.empty();
+void Submitter::handle_commit(const wire::RequestsCommittedT& answer) {
+  for (; committed_request_count_ < answer.request_count && !uncommitted_requests_.empty();
        ++committed_request_count_) {
     unconfirmed_spec_bytes_ -= uncommitted_requests_.front().spec_bytes;
     uncommitted_requests_.pop_front();
     options_.is_resumed = true;
   }
   if (submit_next_jobs()) request_commit();
-  if (uncommitted_requests_.empty()) callbacks_.on_committed();
+  if (!uncommitted_requests_.empty()) return;
+  callbacks_.on_final_answer(answer);
+  callbacks_.on_committed();
 }
 
 void Submitter::handle_frame(const Frame& frame) {
   if (const auto* output = get_header<wire::RankOutput>(frame)) {
     if (accept_output(*output)) callbacks_.on_frame(frame);
-  } else if (const auto* committed = get_header<wire::RequestsCommitted>(frame)) {
-    handle_commit(committed->request_count());
+  } else if (const auto committed = unpack_header<wire::RequestsCommittedT>(frame)) {
+    handle_commit(*committed);
   } else if (const auto consumed = unpack_header<wire::InputConsumedT>(frame)) {
     handle_input_consumed(*consumed);
   } else if (const auto* result = get_header<wire::JobFinished>(frame)) {

@@ -22,6 +22,8 @@ class Submitter {
     std::function<void(const Frame&)> on_frame;
     // Every request so far will survive the root.
     std::function<void()> on_committed = [] {};
+    // Precedes on_committed, with the root's answer.
+    std::function<void(const wire::RequestsCommittedT&)> on_final_answer = [](const auto&) {};
   };
 
   // Takes over the callbacks of `connection`. If the tree is lost or refuses the submission, each
@@ -74,7 +76,7 @@ class Submitter {
   bool abort_unsent_job(const wire::AbortJobT& request);
   void send_input(JobId job_id, const Bytes& data);
   void handle_frame(const Frame& frame);
-  void handle_commit(uint64_t request_count);
+  void handle_commit(const wire::RequestsCommittedT& answer);
   bool accept_output(const wire::RankOutput& output);
   void handle_input_consumed(wire::InputConsumedT message);
   void send_receipt();

@@ -46,16 +46,9 @@ void JobCoordinator::add_vote_handlers() {
   tree_.reducer.set_merge_function<wire::JobDrainedT>(&merge_drained_votes);
   auto& votes = tree_.reducer.get_dispatcher();
   votes.add_handler<wire::JobPrepared>([this](const VoteKey& key, const wire::JobPrepared&) {
-    Run* run = find_run(key.job_id);
-    if (run == nullptr || run->phase != Phase::kPreparing || !run->failures.empty()) return;
-    run->phase = Phase::kStarting;
-    const TimePoint now = tree_.mesh.get_scheduler().get_time();
-    run->preparation_time = now - run->creation_time;
-    run->failures.set_prepared_time(now);
-    save_record(*run);
-    announce_frame(*run, make_frame(wire::StartJobT{.job_id = key.job_id}));
-    ports_.on_job_prepared();
-    report_phase(key.job_id, wire::Phase::Prepared);
+    ports_.run_before_start(key.job_id,
+                            std::bind_front(&JobCoordinator::start_ranks, this, key.job_id,
+                                            tree_.mesh.get_scheduler().get_time()));
   });
   votes.add_handler<wire::JobStarted>([this](const VoteKey& key, const wire::JobStarted&) {
     Run* run = find_run(key.job_id);
@@ -84,6 +77,18 @@ void JobCoordinator::add_vote_handlers() {
     if (!total.has_unsuccessful_node) withdraw_time_limit(*run);
     finish_job(*run);
   });
+}
+
+void JobCoordinator::start_ranks(JobId job_id, TimePoint prepared_time) {
+  Run* run = find_run(job_id);
+  if (run == nullptr || run->phase != Phase::kPreparing || !run->failures.empty()) return;
+  run->phase = Phase::kStarting;
+  run->preparation_time = prepared_time - run->creation_time;
+  run->failures.set_prepared_time(prepared_time);
+  save_record(*run);
+  announce_frame(*run, make_frame(wire::StartJobT{.job_id = job_id}));
+  ports_.on_job_prepared();
+  report_phase(job_id, wire::Phase::Prepared);
 }
 
 void JobCoordinator::add_report_handlers() {

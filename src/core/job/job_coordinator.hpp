@@ -15,6 +15,7 @@
 namespace banyan {
 
 inline constexpr const char* kTimeLimitReason = "the time limit expired";
+inline constexpr const char* kAttemptTimeLimitReason = "the attempt time limit expired";
 
 // Subtracts the time for which a job has waited from its time limit, if it has one.
 void reduce_time_limit(wire::JobSpecT& spec, Duration elapsed);
@@ -47,6 +48,9 @@ class JobCoordinator {
     // A time at which all of these nodes were still alive, if this root knows one.
     std::function<std::optional<TimePoint>(const IndexSet&)> find_last_answer_time =
         [](const IndexSet&) { return std::nullopt; };
+    // Every node has prepared the job. Its ranks start in `task`, which may run inline.
+    std::function<void(JobId, std::function<void()> task)> run_before_start =
+        [](JobId, const std::function<void()>& task) { task(); };
     // For a restored job, whose record does not have it.
     std::function<std::vector<std::string>(JobId)> get_environment = [](JobId) {
       return std::vector<std::string>();
@@ -155,6 +159,7 @@ class JobCoordinator {
   void erase_record(JobId job_id);
   void restore_job(const wire::JobRecordT& record, Duration age);
   void add_vote_handlers();
+  void start_ranks(JobId job_id, TimePoint prepared_time);
   void add_report_handlers();
   void announce_frame(const Run& run, const Frame& frame);
   void handle_failures(NodeIndex origin, const wire::RanksFailedT& report);

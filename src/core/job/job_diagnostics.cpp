@@ -199,7 +199,8 @@ void JobCoordinator::handle_time_limit(Run& run) {
   limit_core_dumps(run);
   add_root_failure(run, {.kind = wire::FailureKind::TimeLimit,
                          .exit_status = kTimeLimitStatus,
-                         .text = kTimeLimitReason,
+                         .text = run.job.spec.attempt_time_limit_ms == 0 ? kTimeLimitReason
+                                                                         : kAttemptTimeLimitReason,
                          .ends_job = true});
   if (!describe_ranks_ || (run.phase != Phase::kStarting && run.phase != Phase::kRunning)) {
     end_job(run, SIGTERM);

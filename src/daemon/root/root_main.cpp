@@ -15,6 +15,7 @@
 #include "daemon/node/exit_reporter.hpp"
 #include "daemon/root/held_results.hpp"
 #include "daemon/root/launcher_link.hpp"
+#include "daemon/root/queue_writer.hpp"
 #include "daemon/root/slurm_job_monitor.hpp"
 #include "daemon/root/status_server.hpp"
 #include "daemon/sigterm_watch.hpp"
@@ -146,7 +147,25 @@ class RootProcess {
                 },
             .is_output_pending =
                 [this](SubmissionId id) { return clients_ && clients_->is_output_pending(id); },
-            .on_run_terminated = [this] { check_slurm_termination(); }};
+            .on_run_terminated = [this] { check_slurm_termination(); },
+            .on_job_requeued =
+                [this] {
+                  if (clients_) clients_->stop_tree_if_idle();
+                },
+            .write_queue = std::bind_front(&RootProcess::write_queue, this),
+            .get_host_names = std::bind_front(&RootProcess::get_host_names, this)};
+  }
+
+  void write_queue(QueueUpdate update, std::function<void(bool)> on_written) {
+    if (!queue_writer_) {
+      const wire::TreeDescriptionT& tree = clients_->get_description();
+      // The jobs are the other tree's now, so this one must not give them results.
+      const auto on_superseded = [this] { root_->shutdown.stop_subtree(); };
+      queue_writer_.emplace(process_.context, process_.event_log.get_directory(),
+                            QueueOwner{tree.queue_id, tree.queue_generation},
+                            process_.mesh->get_view().get_term(), on_superseded);
+    }
+    queue_writer_->write_update(std::move(update), std::move(on_written));
   }
 
   void watch_slurm_job(wire::SpawnMethod spawn_method) {
@@ -179,7 +198,7 @@ class RootProcess {
 
   void terminate_jobs(const std::string& cause) {
     if (clients_) {
-      clients_->stop_tree(cause);
+      clients_->stop_tree(cause, /*keeps_queue=*/true);
     } else if (is_resident_) {
       fail_launch(cause);
     } else {
@@ -208,6 +227,8 @@ class RootProcess {
   void start_tree(const wire::TreeSpecT& spec, spawn::ForkSockets node_sockets) {
     is_resident_ = spec.options->is_resident;
     tree_options_ = *spec.options;
+    queue_owner_ = {spec.queue_id, spec.queue_generation};
+    resumed_records_ = Bytes::copy_from(spec.resumed_records);
     process_.event_log.set_writes_held(is_resident_);
     has_event_log_ = !spec.options->event_log_path.empty();
     job_count_ = spec.job_count;
@@ -323,7 +344,12 @@ class RootProcess {
     log_event(process_.scheduler, "tree_started", process_.mesh->get_all_nodes(),
               "banyan {} has its root on {}", get_version(), asio::ip::host_name());
     if (is_resident_) {
-      start_resident_tree(*table);
+      // A successor finds no description, and ends the tree, until the records have the whole
+      // queue.
+      StoredQueue queue;
+      queue.add_records(std::exchange(resumed_records_, {}));
+      queue.move_to_tree(get_host_names(), get_wall_time_ms());
+      queue_.import_queue(*root_, std::move(queue), [this, table] { start_resident_tree(*table); });
       return;
     }
     launcher_->expect_results(job_count_);
@@ -345,9 +371,12 @@ class RootProcess {
                                        .launch_host = asio::ip::host_name(),
                                        .interface = tree_options_.interface,
                                        .first_port = tree_options_.first_port,
-                                       .last_port = tree_options_.last_port};
+                                       .last_port = tree_options_.last_port,
+                                       .queue_id = queue_owner_.queue_id,
+                                       .queue_generation = queue_owner_.generation};
     description.slot_counts = list_slot_counts();
     ClientService::save_description(*root_, description);
+    ClientService::hold_queue(*root_);
     create_client_service(table.get_entry(kRootNode).incarnation);
     clients_->accept_clients();
     // From here on a successor may take over, and only this frame tells `banyan start` of the tree.
@@ -388,7 +417,9 @@ class RootProcess {
             .root_host = asio::ip::host_name(),
             .max_link_count = get_max_client_count(),
             .get_unwritten_events =
-                std::bind_front(&EventLogWriter::get_failed_lines, &process_.event_log)});
+                std::bind_front(&EventLogWriter::get_failed_lines, &process_.event_log),
+            .get_unwritten_event_bytes =
+                std::bind_front(&EventLogWriter::get_unwritten_bytes, &process_.event_log)});
   }
 
   void flush_event_log(const EventLogWriter::FlushHandler& on_flushed) {
@@ -397,11 +428,12 @@ class RootProcess {
     });
   }
 
-  void read_event_log(bool omits_untrusted_files, const EventLogWriter::Reader& reader) {
-    process_.event_log.read_events(
-        omits_untrusted_files, [this, reader](const std::string& content) {
-          asio::post(process_.context, [reader, content] { reader(content); });
-        });
+  void read_event_log(const wire::LogRequestT& request, const EventLogWriter::Reader& reader) {
+    process_.event_log.read_events({request.omits_untrusted_files, request.tail_size_bytes},
+                                   [this, reader](const std::string& content) {
+                                     asio::post(process_.context,
+                                                [reader, content] { reader(content); });
+                                   });
   }
 
   // Lets a command distinguish a firewall's refusals from those of a tree that has ended.
@@ -412,6 +444,7 @@ class RootProcess {
   void detach_launcher() {
     process_.event_log.set_writes_held(false);
     lock_tree_file();
+    clients_->release_queue();
     process_.event_log.flush_events();
     // A caller that reads the stderr of `banyan start` waits until every copy is closed.
     ::dup2(STDOUT_FILENO, STDERR_FILENO);
@@ -472,7 +505,7 @@ class RootProcess {
       const auto size =
           std::filesystem::file_size(get_tree_file_path(tree_options_.event_log_path), error);
       if (error || size == 0) process_.event_log.set_writes_held(false);
-      clients_->stop_tree("banyan start has exited without a tree file");
+      clients_->stop_tree("banyan start has exited without a tree file", /*keeps_queue=*/true);
       return;
     }
     if (root_) {
@@ -496,6 +529,9 @@ class RootProcess {
   bool has_event_log_ = false;
   std::map<std::string, uint32_t> host_slot_counts_;
   wire::TreeOptionsT tree_options_;  // only on the first root
+  QueueOwner queue_owner_;           // likewise
+  Bytes resumed_records_;
+  std::optional<QueueWriter> queue_writer_;
   std::optional<HeldResults> held_results_;
   std::optional<Root> root_;
   std::optional<net::LocalLinkTransport> client_transport_;

@@ -112,15 +112,18 @@ bool is_untrusted_log_file(const std::string& path) {
          (status.st_uid != ::geteuid() || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0);
 }
 
-std::string read_log_file(const std::string& path, bool omits_untrusted_files) {
-  const auto read_content = [&](const std::string& file_path) {
-    return omits_untrusted_files && is_untrusted_log_file(file_path)
+std::string read_log_file(const std::string& path, LogSelection selection) {
+  const auto read_content = [&](const std::string& file_path, size_t max_size_bytes) {
+    return selection.omits_untrusted_files && is_untrusted_log_file(file_path)
                ? std::string()
-               : read_single_log_file(file_path);
+               : read_single_log_file(file_path, max_size_bytes);
   };
+  const size_t max_size_bytes =
+      selection.tail_size_bytes == 0 ? kMaxLogFileBytes : selection.tail_size_bytes;
   // In this order, a rotation between the reads repeats lines instead of omitting them.
-  const std::string content = read_content(path);
-  return read_content(get_previous_log_path(path)) + content;
+  const std::string content = read_content(path, max_size_bytes);
+  if (selection.tail_size_bytes != 0 && content.size() >= max_size_bytes) return content;
+  return read_content(get_previous_log_path(path), max_size_bytes) + content;
 }
 
 }  // namespace banyan::os

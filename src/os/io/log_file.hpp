@@ -8,6 +8,9 @@
 
 namespace banyan::os {
 
+// More than a root that could not write hands to `banyan stop`.
+inline constexpr size_t kMaxLogFileBytes = size_t{128} << 20;
+
 std::string get_previous_log_path(const std::string& path);
 
 // For reading. Follows no symbolic link.
@@ -26,10 +29,14 @@ bool is_log_file(const std::string& path, int descriptor);
 // point changes neither file once another process has done that.
 void rotate_log_file(const std::string& path, int descriptor);
 // The last max_size_bytes of one file. If it cannot be read, it counts as empty.
-std::string read_single_log_file(const std::string& path, size_t max_size_bytes = size_t{64} << 20);
+std::string read_single_log_file(const std::string& path, size_t max_size_bytes = kMaxLogFileBytes);
 // Whether `path` exists and other users can write it.
 bool is_untrusted_log_file(const std::string& path);
+struct LogSelection {
+  bool omits_untrusted_files = false;
+  size_t tail_size_bytes = 0;  // not 0: only about this much of the end
+};
 // Both files, the older first.
-std::string read_log_file(const std::string& path, bool omits_untrusted_files = false);
+std::string read_log_file(const std::string& path, LogSelection selection = {});
 
 }  // namespace banyan::os

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # `wait` must return the status of a successful job, although 33,000 results and two log rotations have followed.
 # CONTROL=1 lets 3,000 results follow.
 source "$(dirname "$0")/../support/common.sh"

@@ -1,5 +1,6 @@
 """A tree that `banyan start` has started."""
 
+import contextlib
 import json
 from pathlib import Path
 from typing import Any
@@ -33,6 +34,20 @@ class ResidentTree:
         if exception_type is None and self.path.exists():
             self.run_command("stop").assert_success()
 
+    def resume_queue(self, *arguments: object) -> Result:
+        """Starts the next tree. `arguments` are its host options."""
+        self._starter = self.start_command("start", "--resume", *arguments)
+        return self._starter.wait_for_exit().assert_success()
+
+    def kill_processes(self) -> None:
+        """As a power loss does: no process outlives another one, and so none reacts."""
+        processes = self.find_processes()
+        for action in (psutil.Process.suspend, psutil.Process.kill):
+            for process in processes:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    action(process)
+        wait_until(lambda: not self.find_processes(), "the tree's processes have ended")
+
     def set_prefix(self, prefix: list[str]) -> None:
         self._options["prefix"] = prefix
 
@@ -49,6 +64,9 @@ class ResidentTree:
 
     def get_status(self) -> Any:
         return json.loads(self.run_command("status", "--json").assert_success().stdout)["trees"][0]
+
+    def list_jobs(self) -> Any:
+        return json.loads(self.run_command("jobs", "--json").assert_success().stdout)["jobs"]
 
     def wait_for_phases(self, *phases: str, timeout_s: float = 30) -> None:
         """Waits until the tree's jobs have exactly these phases."""

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -190,7 +191,8 @@ def test_options_that_do_not_apply_are_refused(banyan, tree):
     tree.run_command("run", "--detach", "--label", "true").assert_failure(2, "--output")
     tree.run_command("run", "--detach", "--trace", "out", "true").assert_failure(2, "--trace")
     banyan.run_job("--detach", "true").assert_failure(2, "--tree")
-    assert sorted(path.name for path in tree.directory.iterdir()) == ["tree", "tree.log"]
+    names = sorted(path.name for path in tree.directory.iterdir())
+    assert names == ["tree", "tree.log", "tree.queue"]
 
 
 def test_killed_launcher_ends_only_its_own_job(tree):
@@ -259,7 +261,9 @@ def test_tree_remembers_the_last_1024_detached_jobs(banyan, tmp_path):
         assert oldest_job_id not in tree.run_command("jobs").assert_success().stdout
         tree.run_command("wait", oldest_job_id).assert_success()  # from the event log
         (tmp_path / "tree.log").unlink()
-        tree.run_command("wait", oldest_job_id).assert_failure(125, "no result")
+        tree.run_command("wait", oldest_job_id).assert_success()
+    shutil.rmtree(tree.directory / "tree.queue")
+    tree.run_command("wait", oldest_job_id).assert_failure(125, "no result")
 
 
 def test_kill_ends_a_detached_job(tree):
@@ -279,7 +283,7 @@ def test_stop_ends_jobs_and_removes_the_tree_file(banyan, tree):
     tree.run_command("stop").assert_success()
     running.wait_for_exit().assert_failure(143, "the tree was stopped")
     assert queued.wait_for_exit().exit_status == 143
-    assert [path.name for path in tree.directory.iterdir()] == ["tree.log"]
+    assert sorted(path.name for path in tree.directory.iterdir()) == ["tree.log", "tree.queue"]
     banyan.assert_no_strays(5)
 
 

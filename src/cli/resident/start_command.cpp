@@ -1,7 +1,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <filesystem>
 
 #include "cli/hosts/allocation.hpp"
@@ -9,22 +8,17 @@
 #include "cli/resident/commands.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/event_log_sync.hpp"
+#include "cli/resident/queue_takeover.hpp"
 #include "cli/resident/tree_client.hpp"
-#include "cli/stdio/termination_signals.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
-#include "event_log/event_line.hpp"
 #include "net/address.hpp"
 #include "net/local/frame_stream.hpp"
-#include "wire/client_relay_generated.h"
 #include "wire/dispatcher.hpp"
 #include "wire/launcher_generated.h"
 
 namespace banyan::cli {
 namespace {
-
-// Longer than the detection of a silent node, which the root's handover of events may wait for.
-constexpr std::chrono::seconds kInterruptedStopTimeout{10};
 
 wire::TreeSpecT make_resident_tree_spec(StartRequest request) {
   apply_allocation(request.tree);
@@ -79,8 +73,9 @@ TreeFile make_tree_file(const wire::TreeCommittedT& message, const Bytes& payloa
 }
 
 // The first root was lost after the commit. Throws if no other one takes over.
-void wait_for_successor(const TreeFile& tree, const std::string& tree_path) {
-  create_tree_file(tree_path, tree);
+void wait_for_successor(const TreeFile& tree, const std::string& tree_path,
+                        const QueueTakeover& takeover) {
+  takeover.publish_tree(tree);
   try {
     TreeClient(tree_path).commit_requests({});
   } catch (const TreeLostError& error) {
@@ -91,7 +86,8 @@ void wait_for_successor(const TreeFile& tree, const std::string& tree_path) {
 }
 
 // Throws if the tree does not start. Closing root_socket then ends it.
-void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path) {
+void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path,
+                   const QueueTakeover& takeover) {
   asio::io_context context;
   Dispatcher<> answers;
   net::FrameStream root(context, std::move(root_socket),
@@ -105,7 +101,7 @@ void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path)
     tree->original_path = std::filesystem::weakly_canonical(std::filesystem::absolute(tree_path));
   });
   answers.add_handler<wire::TreeStartedT>([&](const wire::TreeStartedT&) {
-    create_tree_file(tree_path, tree.value(), [&] {
+    takeover.publish_tree(tree.value(), [&] {
       root.queue_frame(make_frame(wire::DetachTreeT{}));
       root.write_frames();
     });
@@ -118,103 +114,27 @@ void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path)
   context.run();
   if (has_started) return;
   if (!tree) throw std::runtime_error("the root daemon terminated unexpectedly");
-  wait_for_successor(*tree, tree_path);
-}
-
-// Also saves the events that the root cannot write, whose last copy would end with it.
-void request_stop(const std::string& tree_path, bool& has_lost_events) {
-  std::optional<std::chrono::steady_clock::time_point> signal_time;
-  TreeClient tree(
-      tree_path, client_timing::kClientTimeout, /*is_long_lived=*/false,
-      [&] {
-        if (!TerminationDeferral::has_signal()) return;
-        const auto now = std::chrono::steady_clock::now();
-        if (!signal_time) signal_time = now;
-        if (now - *signal_time < kInterruptedStopTimeout) return;
-        throw TreeLostError(TreeLostError::State::kUnknown, "the root has not confirmed the stop");
-      },
-      TreeRelease::kAny);
-  // A signal cannot withdraw the request, and the root needs a recipient for its events.
-  const TerminationDeferral deferral;
-  std::string unwritten_events;
-  std::set<std::string> saved_lines;  // the root sends them again at its exit
-  const auto save_events = [&] {
-    std::string lines;
-    for (const std::string& line : split_event_lines(std::exchange(unwritten_events, {}))) {
-      if (saved_lines.insert(line).second) lines += line + '\n';
-    }
-    if (lines.empty()) return;
-    has_lost_events |= !save_unwritten_events(tree_path, lines);
-    // tree_path may be a copy of the file.
-    const TreeFile& file = tree.get_tree_file();
-    if (holds_tree(file.original_path, file.root.incarnation) &&
-        get_event_log_path(file.original_path) != get_event_log_path(tree_path)) {
-      has_lost_events |= !save_unwritten_events(file.original_path, lines);
-    }
-  };
-  const auto make_requests = [&] {
-    // The previous link may have ended within a line.
-    unwritten_events.resize(unwritten_events.rfind('\n') + 1);
-    return std::vector{make_frame(wire::StopRequestT{})};
-  };
-  try {
-    tree.exchange_frames(make_requests, [&](const Frame& frame) {
-      if (const auto* part = get_header<wire::LogContent>(frame)) {
-        unwritten_events += as_string_view(frame.payload.get_span());
-        if (!part->is_last()) return false;
-        save_events();
-        tree.get_connection().send_frame(make_frame(wire::LogReceiptT{}));
-      }
-      return frame.type == kFrameType<wire::TreeStopped>;
-    });
-  } catch (const TreeLostError&) {
-    save_events();
-    throw;
-  }
+  wait_for_successor(*tree, tree_path, takeover);
 }
 
 }  // namespace
 
 int execute_start_command(const std::string& tree_path, const StartRequest& request,
-                          const EntryPoints& entry_points) {
-  const wire::TreeSpecT spec = make_resident_tree_spec(request);
+                          const EntryPoints& entry_points,
+                          const std::function<ResumedQueue(const std::string&)>& load_queue) {
+  wire::TreeSpecT spec = make_resident_tree_spec(request);
   const std::string file_path = resolve_tree_path(tree_path);
-  check_tree_file_path(file_path);
+  check_tree_file_path(file_path, /*is_replaced=*/load_queue != nullptr);
   const std::string log_path = get_event_log_path(file_path);
   check_event_log_path(log_path);
   spec.options->event_log_path = log_path;
-  wait_for_tree(fork_root(entry_points, spec).socket, file_path);
+  const QueueTakeover takeover(
+      file_path, load_queue ? std::optional(load_queue(file_path)) : std::nullopt, spec);
+  wait_for_tree(fork_root(entry_points, spec).socket, file_path, takeover);
+  // No later root may still hold the resumed jobs back.
+  if (load_queue) TreeClient(file_path).commit_requests({});
   EventLogSync(file_path).sync_log();
   return 0;
-}
-
-int execute_stop_command(const std::string& tree_path) {
-  const std::string file_path = resolve_tree_path(tree_path);
-  const TreeFile tree = read_tree_file(file_path);
-  const uint64_t incarnation = tree.root.incarnation;
-  EventLogSync log_sync(file_path);
-  log_sync.set_tree(tree, /*hosts=*/{});
-  std::signal(SIGPIPE, SIG_IGN);  // stderr may be a pipe without a reader
-  bool has_lost_events = false;
-  try {
-    request_stop(file_path, has_lost_events);
-  } catch (const TreeLostError& error) {
-    if (error.state == TreeLostError::State::kUnknown) throw;
-    if (error.state == TreeLostError::State::kPartlyGone) {
-      if (!holds_tree(file_path, incarnation)) throw;
-      // The silent nodes may be running behind a partition, so their key must not be lost.
-      const std::string new_path = fmt::format("{}.{:016x}", file_path, incarnation);
-      std::filesystem::rename(file_path, new_path);
-      throw std::runtime_error(
-          fmt::format("{}; some of its processes have ended, and no node answers. The tree file "
-                      "is now {}; stop that one if the silent hosts are still running",
-                      error.what(), new_path));
-    }
-    print_diagnostic("banyan: {}\n", error.what());
-  }
-  if (holds_tree(file_path, incarnation)) std::filesystem::remove(file_path);
-  log_sync.sync_log();
-  return has_lost_events ? kLaunchFailureStatus : 0;
 }
 
 }  // namespace banyan::cli

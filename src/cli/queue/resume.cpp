@@ -1,0 +1,131 @@
+#include "cli/queue/resume.hpp"
+
+#include <filesystem>
+#include <thread>
+
+#include "cli/resident/event_log.hpp"
+#include "cli/resident/tree_client.hpp"
+#include "cli/text/diagnostic.hpp"
+#include "cli/text/usage_error.hpp"
+#include "core/base/host_ranges.hpp"
+#include "core/heartbeat/timing.hpp"
+#include "os/io/liveness_lock.hpp"
+
+namespace banyan::cli {
+namespace {
+
+// Longer than a failover and an outage.
+constexpr std::chrono::seconds kProbeTimeout{6};
+constexpr std::chrono::milliseconds kKillDuration{500};
+constexpr size_t kMaxHostRangeCount = 16;
+
+// Turns the store's errors into UsageError.
+auto read_store(const auto& read) {
+  try {
+    return read();
+  } catch (const std::runtime_error& error) {
+    throw UsageError("--resume: {}. Nothing has been changed", error.what());
+  }
+}
+
+// The tree file, unless it is missing or empty. It must be that of one of the queue's trees.
+std::optional<TreeFile> find_tree_file(const std::string& tree_path,
+                                       const QueueDirectory& directory, QueueOwner owner) {
+  if (std::error_code error; std::filesystem::file_size(tree_path, error) == 0 || error) {
+    return std::nullopt;
+  }
+  TreeFile tree = read_tree_file(tree_path);
+  for (; owner.generation != 0; --owner.generation) {
+    if (parse_tree_file(directory.read_tree_file(owner)).key == tree.key) return tree;
+  }
+  throw std::runtime_error(
+      fmt::format("{} belongs to another tree than {}", directory.get_path(), tree_path));
+}
+
+std::string describe_nodes(const IndexSet& nodes, const std::vector<std::string>& tree_hosts) {
+  std::vector<std::string> hosts;
+  for (const NodeIndex node : nodes.to_vector()) {
+    if (node < tree_hosts.size()) hosts.push_back(tree_hosts[node]);
+  }
+  return fmt::format("{}{}[node {}]", format_host_ranges(hosts, kMaxHostRangeCount),
+                     hosts.empty() ? "" : " ", nodes.to_short_string());
+}
+
+// Returns why the tree may be running. A majority of refusals proves nothing: a tree that loses its
+// nodes one after another continues on the last one.
+std::optional<std::string> find_sign_of_life(const std::string& tree_path, const TreeFile& tree,
+                                             const StoredQueue& queue) {
+  try {
+    const TreeClient client(tree_path, tree, queue.dead_nodes, kProbeTimeout,
+                            /*is_long_lived=*/false, /*check_interruption=*/{}, TreeRelease::kAny);
+  } catch (const TreeLostError& error) {
+    if (error.state == TreeLostError::State::kGone) return std::nullopt;
+    if (!error.unrefused_nodes.empty()) {
+      return fmt::format("its daemons on {} have not refused a connection within {} s",
+                         describe_nodes(error.unrefused_nodes, queue.hosts), kProbeTimeout.count());
+    }
+    // Only the root is silent, and has no node left, unless a firewall has sent the refusals.
+    const bool is_root_gone =
+        error.state == TreeLostError::State::kPartlyGone && !tree.nodes.empty() &&
+        os::wait_for_liveness_lock_release(tree_path, tree.nodes.front().incarnation, {});
+    return is_root_gone ? std::nullopt : std::optional<std::string>(error.what());
+  }
+  throw UsageError("--resume: the tree of {} is running; end it with `banyan stop --keep-queue`",
+                   tree_path);
+}
+
+void wait_for_tree_end(const std::string& tree_path, const TreeFile& tree, const StoredQueue& queue,
+                       bool assumes_ended) {
+  const std::optional<std::string> sign = find_sign_of_life(tree_path, tree, queue);
+  if (sign && !assumes_ended) {
+    throw std::runtime_error(fmt::format(
+        "--resume: the previous tree may be paused or behind a partition, and still have the jobs: "
+        "{}. Repeat the command once those hosts are reachable, or add --assume-ended if they are "
+        "switched off",
+        *sign));
+  }
+  // A watchdog on this machine kills its ranks as soon as the daemon has exited.
+  if ((tree.loopback_scope && !sign) || queue.count_unfinished_jobs() == 0) return;
+  print_diagnostic("banyan: waiting for the leases of the previous tree's ranks to expire\n");
+  std::this_thread::sleep_for(membership::kLeaseDuration + kKillDuration);
+}
+
+// A root that could not write the store may have results that only the event log has.
+void add_outcomes(const std::string& tree_path, StoredQueue& queue) {
+  const std::vector<JobId> job_ids = queue.list_jobs_without_outcome();
+  const std::set<JobId> selected_ids(job_ids.begin(), job_ids.end());
+  if (selected_ids.empty()) return;
+  StoredOutcomes outcomes = QueueDirectory(tree_path).find_outcomes(selected_ids);
+  outcomes.merge(find_logged_results(tree_path, /*is_tree_running=*/false));
+  queue.apply_outcomes(outcomes);
+}
+
+}  // namespace
+
+ResumedQueue load_resumed_queue(const std::string& tree_path, bool assumes_ended) {
+  const QueueDirectory directory(tree_path);
+  if (!directory.exists()) {
+    throw UsageError("--resume: there is no queue to resume, because {} does not exist",
+                     directory.get_path());
+  }
+  const QueueOwner owner = read_store([&] { return directory.find_owner(); });
+  const auto tree_file = read_store([&] { return find_tree_file(tree_path, directory, owner); });
+  if (!directory.is_stopped(owner)) {
+    const TreeFile tree =
+        read_store([&] { return parse_tree_file(directory.read_tree_file(owner)); });
+    wait_for_tree_end(tree_path, tree_file && tree_file->key == tree.key ? *tree_file : tree,
+                      read_store([&] { return directory.read_queue(owner); }), assumes_ended);
+  }
+  // Only now is it final.
+  const StoredQueue queue = read_store([&] {
+    StoredQueue stored_queue = directory.read_queue(owner);
+    add_outcomes(tree_path, stored_queue);
+    return stored_queue;
+  });
+  return {
+      .previous_owner = owner,
+      .stale_incarnation = tree_file ? std::optional(tree_file->root.incarnation) : std::nullopt,
+      .records = queue.encode_records()};
+}
+
+}  // namespace banyan::cli

@@ -1,0 +1,108 @@
+// The part of JobQueue that blocks a submission's jobs until other jobs have succeeded.
+//
+// A dependency needs no record of its state. One that the ledger has forgotten has succeeded: the
+// results of a failed job's dependents pass the throttle before the removal of its record does.
+#include <fmt/format.h>
+
+#include "core/admission/job_queue.hpp"
+#include "core/stored_queue/stored_queue.hpp"
+
+namespace banyan {
+
+std::optional<std::string> JobQueue::check_dependencies(const wire::SubmitOptionsT& options) {
+  if (pending_dependencies_.contains(options.submission_id)) return std::nullopt;
+  for (const JobId job_id : options.dependency_ids) {
+    if (ledger_.find_job(job_id) != nullptr) continue;
+    return fmt::format("the tree does not know job {}, which is a dependency", job_id);
+  }
+  return std::nullopt;
+}
+
+void JobQueue::add_dependencies(SubmissionId submission_id) {
+  if (pending_dependencies_.contains(submission_id)) return;
+  wire::SubmitOptionsT& options = ledger_.get_mutable_options(submission_id);
+  std::set<JobId> pending_ids;
+  for (const JobId job_id : options.dependency_ids) {
+    const wire::JobEntryT* job = ledger_.find_job(job_id);
+    if (job == nullptr) continue;
+    if (job->spec) {
+      pending_ids.insert(job_id);
+    } else if (job->result->exit_status != 0 && options.dependency_failure.empty()) {
+      options.dependency_failure = describe_failed_dependency(job_id, job->result->exit_status);
+    }
+  }
+  if (pending_ids.empty() || !options.dependency_failure.empty()) {
+    options.dependency_ids = {};
+    return;
+  }
+  for (const JobId job_id : pending_ids) dependents_.emplace(job_id, submission_id);
+  pending_dependencies_.emplace(submission_id, std::move(pending_ids));
+}
+
+void JobQueue::remove_dependencies(SubmissionId submission_id) {
+  const auto entry = pending_dependencies_.extract(submission_id);
+  if (!entry) return;
+  for (const JobId job_id : entry.mapped()) dependents_.erase({job_id, submission_id});
+}
+
+bool JobQueue::is_blocked(SubmissionId submission_id) const {
+  return pending_dependencies_.contains(submission_id) ||
+         !ledger_.find_submission(submission_id)->get_options().dependency_failure.empty();
+}
+
+void JobQueue::resolve_dependents(const wire::JobEntryT& entry) {
+  std::vector<SubmissionId> submission_ids;
+  for (auto dependent = dependents_.lower_bound({entry.job_id, 0});
+       dependent != dependents_.end() && dependent->first == entry.job_id;) {
+    submission_ids.push_back(dependent->second);
+    dependent = dependents_.erase(dependent);
+  }
+  if (submission_ids.empty()) return;
+  if (!ledger_.find_submission(entry.submission_id)->get_options().is_detached) {
+    recorder_.record_attached_result(entry);
+  }
+  const int exit_status = entry.result->exit_status;
+  for (const SubmissionId submission_id : submission_ids) {
+    std::set<JobId>& pending_ids = pending_dependencies_.at(submission_id);
+    pending_ids.erase(entry.job_id);
+    if (exit_status == 0 && !pending_ids.empty()) continue;
+    remove_dependencies(submission_id);
+    wire::SubmitOptionsT& options = ledger_.get_mutable_options(submission_id);
+    options.dependency_ids = {};
+    if (exit_status == 0) {
+      unblock_jobs(submission_id);
+    } else {
+      options.dependency_failure = describe_failed_dependency(entry.job_id, exit_status);
+      failed_submissions_.push_back(submission_id);
+    }
+  }
+  fail_dependents();
+}
+
+void JobQueue::unblock_jobs(SubmissionId submission_id) {
+  for (const JobId job_id : ledger_.find_submission(submission_id)->job_ids) {
+    Job* job = find_job(job_id);
+    if (job != nullptr && blocked_jobs_.erase(job->entry.order) != 0) {
+      waiting_jobs_.emplace(get_queue_key(*job), job);
+    }
+  }
+  schedule_admission();
+}
+
+// A loop, because a chain of dependencies may be as long as the queue.
+void JobQueue::fail_dependents() {
+  if (std::exchange(is_failing_dependents_, true)) return;
+  for (; !failed_submissions_.empty(); failed_submissions_.pop_front()) {
+    const JobLedger::Submission* submission = ledger_.find_submission(failed_submissions_.front());
+    if (submission == nullptr) continue;
+    for (const JobId job_id : submission->job_ids) {
+      Job* job = find_job(job_id);
+      if (job == nullptr || !blocked_jobs_.contains(job->entry.order)) continue;
+      finish_job_throttled(*job, {.exit_status = kLaunchFailureStatus,
+                                  .reason = submission->get_options().dependency_failure});
+    }
+  }
+  is_failing_dependents_ = false;
+}
+
+}  // namespace banyan

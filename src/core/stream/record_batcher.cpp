@@ -13,10 +13,12 @@ constexpr Duration kMaxRoundTrip = 1500us;
 constexpr Duration kMaxTimeout = 12ms;
 // Bounds the wait of a request while others keep arriving.
 constexpr int kMaxTimeoutsPerRequest = 3;
-// A keepalive follows every second tick without a reply, which is within RequestMonitor's timeout.
-// They end in case this node cannot reach a source that the peer can.
+// Keepalives follow so many ticks without a reply, which is within RequestMonitor's timeouts. They
+// end in case this node cannot reach a source that the peer can.
 constexpr Duration kKeepaliveTickInterval = 30ms;
-constexpr uint32_t kMaxKeepaliveTickCount = 16;
+constexpr uint32_t kRemoteKeepaliveTickCount = 2;
+constexpr uint32_t kLocalKeepaliveTickCount = 6;
+constexpr uint32_t kMaxKeepaliveTickCount = 18;
 
 }  // namespace
 
@@ -31,6 +33,11 @@ RecordBatcher::RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& i
       flush_timer_(mesh.get_scheduler()),
       timeout_timer_(mesh.get_scheduler()),
       keepalive_timer_(mesh.get_scheduler()) {}
+
+bool RecordBatcher::is_local(NodeIndex peer) const {
+  const NodeTable& table = mesh_.get_node_table();
+  return table.get_machine_index(peer) == table.get_machine_index(mesh_.get_self());
+}
 
 void RecordBatcher::queue_request(NodeIndex peer, Rank rank) {
   batches_[peer].requested_ranks.push_back(rank);
@@ -153,14 +160,14 @@ void RecordBatcher::send_keepalives() {
       continue;
     }
     keepalive_timer_.start_unless_pending(kKeepaliveTickInterval, [this] { send_keepalives(); });
-    if (++batch.unanswered_tick_count % 2 == 0) send_batch(peer, {}, {});
+    const uint32_t tick_count =
+        is_local(peer) ? kLocalKeepaliveTickCount : kRemoteKeepaliveTickCount;
+    if (++batch.unanswered_tick_count % tick_count == 0) send_batch(peer, {}, {});
   }
 }
 
 void RecordBatcher::send_batch(NodeIndex peer, wire::RecordBatchT header, Bytes payload) {
-  const NodeTable& table = mesh_.get_node_table();
-  if (!header.requested_ranks.empty() && !timed_request_ &&
-      table.get_machine_index(peer) != table.get_machine_index(mesh_.get_self())) {
+  if (!header.requested_ranks.empty() && !timed_request_ && !is_local(peer)) {
     timed_request_ = {header.requested_ranks.front(), mesh_.get_scheduler().get_time()};
   }
   header.id = encode_fence_id(id_);

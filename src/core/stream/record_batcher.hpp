@@ -28,6 +28,8 @@ class RecordBatcher {
   RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& id, Channel channel,
                 std::function<size_t()> get_request_count);
 
+  // Whether `peer` is on this machine.
+  bool is_local(NodeIndex peer) const;
   void queue_request(NodeIndex peer, Rank rank);
   // Each open request of `peer` ends with one call of the three functions below.
   void open_request(NodeIndex peer);

@@ -222,7 +222,8 @@ void RecordFetcher::queue_request(Rank rank, Fetch& fetch) {
   cancel_request(fetch);
   fetch.lacks_source = !source;
   if (!source) return;
-  fetch.request = monitor_.start_request(*source);
+  fetch.request =
+      monitor_.start_request(*source, *source != kBackupNode && batcher_.is_local(*source));
   if (source == kBackupNode) {
     stream_.request_backup_records(rank);
   } else {

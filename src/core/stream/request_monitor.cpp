@@ -7,10 +7,15 @@ namespace {
 
 // Above the scheduling delays of a busy machine, because a hedge may open further links.
 constexpr Duration kMinTimeout = std::chrono::milliseconds(100);
+// A silent peer on this machine is far more often short of a CPU than paused, and a hedge would add
+// to that load. This applies until the first suspicion.
+constexpr Duration kMinLocalTimeout = 3 * kMinTimeout;
 // Only measured latencies raise the timeout above this.
 constexpr Duration kMaxEstimatedTimeout = 2 * kMinTimeout;
 constexpr int kLatenciesPerTimeout = 4;
-constexpr int kLatencySampleCount = 32;
+// The mean follows the first samples faster, because a node may have only a few requests in all.
+constexpr int kMinLatencySampleCount = 4;
+constexpr int kMaxLatencySampleCount = 32;
 constexpr uint32_t kChecksPerTimeout = 4;
 
 }  // namespace
@@ -20,7 +25,8 @@ void RequestMonitor::set_initial_timeout(Duration timeout) {
       std::max(mean_latency_, std::min(timeout, kMaxEstimatedTimeout) / kLatenciesPerTimeout);
 }
 
-RequestMonitor::Request RequestMonitor::start_request(NodeIndex peer) {
+RequestMonitor::Request RequestMonitor::start_request(NodeIndex peer, bool is_local) {
+  has_only_local_peers_ &= is_local;
   if (Peer& state = peers_[peer]; state.request_count++ == 0) state.silent_check_count = 0;
   ++request_count_;
   schedule_check();
@@ -36,7 +42,10 @@ void RequestMonitor::complete_request(const Request& request) {
   cancel_request(request);
   const Duration latency = std::min(scheduler_.get_time() - request.send_time,
                                     checked_time_ - request.checked_time + get_check_interval());
-  mean_latency_ += (latency - mean_latency_) / kLatencySampleCount;
+  latency_sample_count_ =
+      std::clamp(latency_sample_count_ + 1, kMinLatencySampleCount, kMaxLatencySampleCount);
+  mean_latency_ += (latency - mean_latency_) /
+                   (latency > mean_latency_ ? latency_sample_count_ : kMaxLatencySampleCount);
 }
 
 void RequestMonitor::record_answer(NodeIndex peer) {
@@ -48,7 +57,9 @@ void RequestMonitor::record_answer(NodeIndex peer) {
 }
 
 Duration RequestMonitor::get_check_interval() const {
-  return std::max(kMinTimeout, kLatenciesPerTimeout * mean_latency_) / kChecksPerTimeout;
+  const Duration min_timeout =
+      has_only_local_peers_ && suspects_.empty() ? kMinLocalTimeout : kMinTimeout;
+  return std::max(min_timeout, kLatenciesPerTimeout * mean_latency_) / kChecksPerTimeout;
 }
 
 void RequestMonitor::schedule_check() {

@@ -28,7 +28,8 @@ class RequestMonitor {
 
   // Raises the timeout to an estimate, up to a fixed limit, until further requests are answered.
   void set_initial_timeout(Duration timeout);
-  Request start_request(NodeIndex peer);
+  // is_local: `peer` is on this machine.
+  Request start_request(NodeIndex peer, bool is_local = false);
   // Each request is either completed or cancelled.
   void complete_request(const Request& request);
   void cancel_request(const Request& request);
@@ -52,7 +53,9 @@ class RequestMonitor {
   std::map<NodeIndex, Peer> peers_;
   size_t request_count_ = 0;
   IndexSet suspects_;
+  bool has_only_local_peers_ = true;
   Duration mean_latency_{};
+  int latency_sample_count_ = 0;
   Duration checked_time_{};  // the sum of the intervals for which the timer was started
   Timer timer_;
 };

@@ -298,7 +298,7 @@ TEST_F(StreamTest, ConcurrentMissesShareFramesAndASingleReaderWaitsForNoBatch) {
   constexpr uint32_t kLargeNodeCount = 256;
   constexpr uint32_t kReadCount = 8;
   nodes_per_machine_ = 4;
-  start_cluster(32, 0, kLargeNodeCount);
+  start_cluster(32, 2'000'000, kLargeNodeCount);  // no node can pull the table
   for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 200);
   run_fence(all_ranks_);
   const auto count_frames = [&] {
@@ -327,11 +327,11 @@ TEST_F(StreamTest, NodeDoesNotBypassAGatewayThatWaitsForAHolder) {
   run_wireup(1, 0, 256);
   constexpr Rank kOwner = 20;
   for (const NodeIndex node : select_up_to_date_readers(kOwner).to_vector()) {
-    cluster_->pause_node(node, 250ms);
+    cluster_->pause_node(node, 600ms);
   }
   const uint64_t earlier_bytes = cluster_->get_sent_traffic(1).remote_byte_count;
   start_read(1, kOwner);
-  EXPECT_EQ(collect_success_count(), 1U);
+  EXPECT_EQ(collect_success_count(650ms), 1U);
   EXPECT_EQ(cluster_->get_sent_traffic(1).remote_byte_count, earlier_bytes);
 }
 

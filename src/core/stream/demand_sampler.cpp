@@ -46,9 +46,9 @@ DemandSampler::DemandSampler(ControlTree& tree, const Job& job, const StreamPlan
       callbacks_(std::move(callbacks)),
       reader_count_(job.local_ranks.size()),
       busy_miss_count_(get_tuning_value(job.spec, "TUNE_BUSY", kFreeMissCount)),
-      busy_cost_bytes_(plan.table_bytes /
+      busy_cost_bytes_(plan.get_transfer_cost() /
                        get_tuning_value(job.spec, "TUNE_SHARE", kTablesPerBusyCost)),
-      heavy_cost_bytes_(plan.table_bytes / 100 *
+      heavy_cost_bytes_(plan.get_transfer_cost() / 100 *
                         get_tuning_value(job.spec, "TUNE_HEAVY", kHeavyCostPercent)),
       sampled_reader_(select_sampled_reader(job, plan, tree.mesh.get_self())),
       idle_timer_(tree.mesh.get_scheduler()),

@@ -170,11 +170,15 @@ TEST_F(DemandSampleTest, FewHeavyReadersLoadOnlyTheirOwnNodes) {
 }
 
 TEST_F(DemandSampleTest, HoldEndsWithoutAnEstimate) {
-  start_scattered_reads(all_ranks_, 55);
-  while (miss_count_ < (kFreeMissCount + 3) * all_ranks_.size()) cluster_->run_for(1ms);
+  start_scattered_reads(all_ranks_, 40);
+  // The hold has begun once only the sampled readers miss.
+  for (uint32_t earlier_count = 0; miss_count_ - earlier_count > all_ranks_.size() / 8;) {
+    earlier_count = miss_count_;
+    cluster_->run_for(10ms);
+  }
   cluster_->pause_node(kRootNode, 1h);
-  EXPECT_THAT(wait_for_reads(55 * all_ranks_.size()),
-              testing::AllOf(testing::Gt(600ms), testing::Lt(1200ms)));
+  EXPECT_THAT(wait_for_reads(40 * all_ranks_.size()),
+              testing::AllOf(testing::Gt(600ms), testing::Lt(1100ms)));
 }
 
 }  // namespace

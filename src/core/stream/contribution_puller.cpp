@@ -86,7 +86,9 @@ void ContributionPuller::pull_other_contributions() {
 }
 
 void ContributionPuller::handle_waiting_readers(size_t miss_cost_bytes) {
-  is_pulling_table_ |= miss_cost_bytes >= count_missing_bytes() / 100 * max_miss_cost_percent;
+  is_pulling_table_ |= miss_cost_bytes >= plan_.get_transfer_cost() *
+                                              exchange_.get_missing_count(plan_.id) /
+                                              plan_.nodes.size() / 100 * max_miss_cost_percent;
   if (is_pulling_table_) pull_other_contributions();
 }
 

@@ -2,6 +2,7 @@
 
 #include "core/stream/holder_ring.hpp"
 #include "core/topology/job_map.hpp"
+#include "core/transfer/push_queue.hpp"
 
 namespace banyan {
 namespace {
@@ -33,7 +34,10 @@ bool may_need_backup(const wire::JobSpecT& spec) {
 bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t rank_count) {
   const uint64_t copy_bytes = kHolderCount * table_bytes;
   const uint64_t fetch_bytes = kAssumedMissCount * (table_bytes + rank_count * kFetchOverheadBytes);
-  return node_count >= kMinNodeCount && (copy_bytes + fetch_bytes) / node_count < table_bytes;
+  // A table that can be pushed costs far less to collect than to pull after a wrong guess.
+  return node_count >= kMinNodeCount &&
+         !is_pushed_contribution(table_bytes / node_count, node_count) &&
+         (copy_bytes + fetch_bytes) / node_count < table_bytes;
 }
 
 bool is_streaming_expected(const wire::JobSpecT& spec) {

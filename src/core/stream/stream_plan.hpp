@@ -22,6 +22,8 @@ inline constexpr size_t kPrefetchOverheadBytes = kFetchOverheadBytes / 4;
 inline constexpr size_t kRoundTripBytes = kStreamWindowBytes / 4;
 // The links and first offers of the transfer graph:
 inline constexpr size_t kTransferStartBytes = size_t{4} << 20;
+// The offers and requests for one contribution:
+inline constexpr size_t kContributionOverheadBytes = size_t{8} << 10;
 
 // What a rank is assumed to put, until it has.
 inline constexpr size_t kTypicalRankBytes = size_t{2} << 10;
@@ -36,7 +38,9 @@ struct StreamPlan {
   // Whether the fence succeeds only once the backup has every contribution.
   bool has_backup = false;
 
-  size_t get_transfer_cost() const { return table_bytes + kTransferStartBytes; }
+  size_t get_transfer_cost() const {
+    return kTransferStartBytes + table_bytes + owners.size() * kContributionOverheadBytes;
+  }
   size_t get_mean_contribution_bytes() const { return 1 + table_bytes / owners.size(); }
 };
 

@@ -2,6 +2,7 @@
 
 #include "simulation/admission/bulk_simulation.hpp"
 #include "simulation/admission/busy_simulation.hpp"
+#include "simulation/admission/resume_simulation.hpp"
 #include "simulation/admission/simulation.hpp"
 #include "simulation/faults/cases.hpp"
 #include "simulation/simulation.hpp"
@@ -11,6 +12,7 @@ namespace {
 
 constexpr const char* kAdmissionCase = "admission";
 constexpr const char* kAdmissionOverlapCase = "admission-overlap";
+constexpr const char* kAdmissionResumeCase = "admission-resume";
 constexpr const char* kBulkCase = "bulk-requests";
 constexpr const char* kBusyPausesCase = "busy-pauses";
 constexpr const char* kBusyFreezesCase = "busy-freezes";
@@ -63,6 +65,7 @@ struct Totals {
 void run_schedule(const Options& options, const std::string& case_name, uint64_t seed,
                   Totals& totals) {
   const auto run_once = [&](TraceLevel level) {
+    if (case_name == kAdmissionResumeCase) return admission::run_resume_simulation(seed, level);
     if (case_name == kBulkCase) return admission::run_bulk_simulation(seed, level);
     if (case_name == kBusyPausesCase || case_name == kBusyFreezesCase) {
       using enum admission::BusyFaults;
@@ -100,6 +103,7 @@ int run_command(int argument_count, char** arguments) {
   all_names.emplace_back(kAdmissionCase);
   std::vector<std::string> valid_names = all_names;
   valid_names.emplace_back(kAdmissionOverlapCase);
+  valid_names.emplace_back(kAdmissionResumeCase);
   valid_names.emplace_back(kBulkCase);
   valid_names.emplace_back(kBusyPausesCase);
   valid_names.emplace_back(kBusyFreezesCase);

@@ -59,6 +59,8 @@ ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, 
   description_.knows_stable_protocol = true;
   ports_.set_event_hosts(description_.hosts);
   queue.attach_resident_tree(root, description_.slot_counts);
+  // A restored run may start its ranks before accept_clients.
+  if (root.control_tree.records.find_record(kHoldKey) == nullptr) queue.start_recording();
   for (const auto& [submission_id, submission] : queue.get_ledger().get_submissions()) {
     if (submission.get_options().is_detached ||
         (submission.entry.is_released && submission.unfinished_count == 0)) {
@@ -239,7 +241,6 @@ void ClientService::accept_clients() {
   if (root_.control_tree.mesh.get_view().get_term() != 0) expect_returning_clients();
   const RecordStore& records = root_.control_tree.records;
   const bool is_held = records.find_record(kHoldKey) != nullptr;
-  if (!is_held) queue_.start_recording();
   if (const Frame* stop = records.find_record(kStopKey)) {
     keeps_queue_ = get_header<wire::StopRequest>(*stop)->keeps_queue();
     start_stopping();

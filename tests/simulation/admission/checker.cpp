@@ -2,6 +2,13 @@
 
 namespace banyan::simulation::admission {
 
+bool Checker::has_completed_run(JobId job_id) {
+  const JobState& job = get_job(job_id);
+  if (job.runs.empty() || job.failed_runs.contains(job.runs.rbegin()->first)) return false;
+  return std::ranges::none_of(job.runs.rbegin()->second,
+                              [](const auto& rank) { return rank.second.is_running(); });
+}
+
 void Checker::on_job_submitted(JobId job_id) {
   for (const auto& [other_id, other] : jobs_) {
     if (other.is_committed) get_job(job_id).predecessors.push_back(other_id);

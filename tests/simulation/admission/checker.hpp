@@ -39,6 +39,10 @@ class Checker {
   const JobScript& get_script(JobId run_id) { return get_job(run_id).script; }
   void set_node_failed(NodeIndex node) { failed_nodes_.insert(node); }
 
+  bool has_run(JobId job_id) { return !get_job(job_id).runs.empty(); }
+  // Its last run has started and ended without a failed rank.
+  bool has_completed_run(JobId job_id);
+
   // From the root.
   void on_job_admitted(JobId job_id, const IndexSet& nodes);
   void on_job_finished(JobId job_id) { get_job(job_id).is_admitted = true; }

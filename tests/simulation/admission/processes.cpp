@@ -7,8 +7,6 @@
 
 namespace banyan::simulation::admission {
 
-namespace {
-
 using enum test::SimulatedService;
 
 std::vector<NodeEntry> list_nodes(const NodeTable& table) {
@@ -19,8 +17,6 @@ std::vector<NodeEntry> list_nodes(const NodeTable& table) {
   }
   return nodes;
 }
-
-}  // namespace
 
 void Daemon::join_tree(Checker& checker, const std::shared_ptr<const NodeTable>& table,
                        size_t max_job_count,
@@ -43,6 +39,7 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
     context_.trace_event(TraceLevel::kCluster, "root logs {} {:x} {{{}}}: {}", event.type,
                          event.job_id, event.nodes.to_string(), event.message);
     unwritten_events_.push_back(event);
+    if (store_.on_event) store_.on_event(event);
     if (event.type == "job_started") checker.on_job_admitted(event.job_id, event.nodes);
     if (event.type == "job_finished") checker.on_job_finished(event.job_id);
   });
@@ -56,8 +53,10 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
           .get_wall_time_ms = [this] { return context_.get_time().time_since_epoch() / 1ms; },
           .flush_events = std::bind_front(&ResidentRoot::flush_events, this, std::ref(checker)),
           .can_start_job = [this](SubmissionId id) { return clients_->can_start_job(id); },
-          .is_output_pending =
-              [this](SubmissionId id) { return clients_->is_output_pending(id); }});
+          .is_output_pending = [this](SubmissionId id) { return clients_->is_output_pending(id); },
+          .on_job_requeued = [this] { clients_->stop_tree_if_idle(); },
+          .write_queue = make_queue_writer(),
+          .get_host_names = [this] { return clients_->get_description().hosts; }});
   root_.emplace(join_mesh(table, {}, candidacy),
                 queue_->add_coordinator_ports(
                     {.get_host_name = [](NodeIndex node) { return fmt::format("n{}", node); },
@@ -78,13 +77,24 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
     root_->recover_state(create_service, accept_clients);
     return;
   }
-  const uint32_t node_count = table->get_node_count();
-  ClientService::save_description(*root_,
-                                  {.hosts = std::vector<std::string>(node_count),
-                                   .slot_counts = std::vector(node_count, checker.slot_count)});
-  create_service();
-  accept_clients();
+  const std::vector<std::string> hosts(table->get_node_count());
+  store_.resumed_queue.move_to_tree(hosts, context_.get_time().time_since_epoch() / 1ms);
+  queue_->import_queue(*root_, std::move(store_.resumed_queue), [=, this, &checker] {
+    ClientService::save_description(
+        *root_, {.hosts = hosts, .slot_counts = std::vector(hosts.size(), checker.slot_count)});
+    create_service();
+    accept_clients();
+  });
   monitor_loop_.schedule_task({}, [this] { membership_->end_startup(); });
+}
+
+QueueRecorder::WriteFunction ResidentRoot::make_queue_writer() {
+  if (!store_.write_update) return {};
+  return [this](QueueUpdate update, const std::function<void(bool)>& on_written) {
+    store_.write_update(get_term(), std::move(update), [this, on_written] {
+      if (process_.is_alive()) main_loop_.schedule_task({}, [on_written] { on_written(true); });
+    });
+  };
 }
 
 // Events that are not flushed end with the process.

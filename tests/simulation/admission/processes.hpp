@@ -28,8 +28,20 @@ class Daemon final : public TreeProcess {
 // Mirrors src/daemon/root/root_main.cpp.
 class ResidentRoot final : public TreeProcess {
  public:
+  struct Store {
+    // on_written may run on any scheduler.
+    std::function<void(Term, QueueUpdate, std::function<void()> on_written)> write_update;
+    std::function<void(const Event&)> on_event;
+    StoredQueue resumed_queue;  // for the first root
+  };
+
   using TreeProcess::TreeProcess;
 
+  // Before join_tree. Without it the queue ends with the tree.
+  void set_store(Store store) { store_ = std::move(store); }
+  void stop_tree_keeping_queue() {
+    main_loop_.schedule_task({}, [this] { clients_->stop_tree("a test", /*keeps_queue=*/true); });
+  }
   void join_tree(Checker& checker, const std::shared_ptr<const NodeTable>& table,
                  size_t max_link_count, const std::optional<wire::CandidacyT>& candidacy);
   bool is_serving() const { return is_serving_ && process_.is_alive(); }
@@ -40,6 +52,9 @@ class ResidentRoot final : public TreeProcess {
  private:
   void flush_events(Checker& checker, const std::function<void(bool)>& on_flushed);
 
+  QueueRecorder::WriteFunction make_queue_writer();
+
+  Store store_;
   std::vector<Event> unwritten_events_;
   ObservedTransport client_transport_{context_, kRootNode, main_loop_,
                                       process_.get_transport(test::SimulatedService::kClient)};
@@ -48,6 +63,8 @@ class ResidentRoot final : public TreeProcess {
   std::optional<ClientService> clients_;
   bool is_serving_ = false;
 };
+
+std::vector<NodeEntry> list_nodes(const NodeTable& table);
 
 // One `banyan run --tree`.
 class Client {

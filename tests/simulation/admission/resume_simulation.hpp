@@ -1,0 +1,11 @@
+// Detached jobs with dependencies and priorities, while roots crash and whole trees lose power or
+// stop with --keep-queue. Each next tree resumes the queue from a simulated disk.
+#pragma once
+
+#include "simulation/context.hpp"
+
+namespace banyan::simulation::admission {
+
+SimulationResult run_resume_simulation(uint64_t seed, TraceLevel trace_level);
+
+}  // namespace banyan::simulation::admission

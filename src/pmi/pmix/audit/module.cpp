@@ -13,16 +13,17 @@ namespace {
 
 constexpr size_t kFirstAbiVersion = 6;  // libpmix.so.2.6 is OpenPMIx 4.2
 constexpr int kMaxLinkCount = 8;
+constexpr long kMaxEntrySize = 255;  // the loader ignores a longer entry of LD_AUDIT
 
 // NOLINTBEGIN(modernize-avoid-c-arrays): <array> needs the C++ library
-char client_path[kMaxPathSize];
+BANYAN_FIRST_PAGE char client_path[kMaxEntrySize + 32];
 char original_path[2 * kMaxPathSize];
 char link_target[kMaxPathSize];
 // NOLINTEND(modernize-avoid-c-arrays)
 StaticTlsReserve tls_reserve;
-bool is_loading_program = false;
-bool is_loading_client = false;
-char* replaced_name = nullptr;  // of the client's link_map
+BANYAN_FIRST_PAGE bool is_loading_program = false;
+BANYAN_FIRST_PAGE bool is_loading_client = false;
+BANYAN_FIRST_PAGE char* replaced_name = nullptr;  // of the client's link_map
 
 struct AuditEntry {
   char* start = nullptr;  // null: LD_AUDIT lacks this module
@@ -78,7 +79,7 @@ bool find_original_library(const char* path) {
   initial_arguments = arguments;
   initial_environment = environment;
   const AuditEntry entry = find_own_entry();
-  if (entry.start == nullptr || entry.end - entry.start > kMaxPathSize / 2) return;
+  if (entry.start == nullptr || entry.end - entry.start > kMaxEntrySize) return;
   copy_text(copy_text(client_path, entry.start, entry.suffix), kClientLibrarySuffix);
   tls_reserve.read_tunable();
 }

@@ -6,13 +6,16 @@
 #include <linux/fcntl.h>
 #include <sys/syscall.h>
 
+// For what every process writes. Each further page would cost each of them a page fault.
+#define BANYAN_FIRST_PAGE [[gnu::section(".data.first")]]
+
 namespace banyan::pmi::audit {
 
 inline constexpr long kMaxPathSize = 4096;
 
 // The module's constructor sets them.
-inline char** initial_arguments = nullptr;
-inline char** initial_environment = nullptr;
+BANYAN_FIRST_PAGE static char** initial_arguments = nullptr;
+BANYAN_FIRST_PAGE static char** initial_environment = nullptr;
 
 // Returns a negative errno value after a failure.
 template <typename First, typename Second = long, typename Third = long>

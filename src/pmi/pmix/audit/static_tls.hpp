@@ -84,12 +84,15 @@ class StaticTlsReserve {
   // The program loads `library` at its start. Returns false if it may not fit, or if it takes space
   // that dlopen would have without the module.
   bool add_library(const link_map& library) {
+    // The vDSO has no file, and its name would be looked up in the working directory.
+    if (skip_prefix(library.l_name, "linux-vdso") != nullptr) return true;
     const long file =
         call_system(SYS_openat, long{AT_FDCWD}, library.l_name, long{O_RDONLY | O_CLOEXEC});
     if (file < 0) return true;
     constexpr size_t kMaxSegmentCount = 32;
-    static Elf64_Ehdr header;
-    static Elf64_Phdr segments[kMaxSegmentCount];  // NOLINT(modernize-avoid-c-arrays)
+    Elf64_Ehdr header;
+    Elf64_Phdr segments[kMaxSegmentCount];  // NOLINT(modernize-avoid-c-arrays)
+    header.e_phoff = header.e_phnum = 0;
     call_system(SYS_pread64, file, &header, sizeof(header), 0);
     const long size = call_system(SYS_pread64, file, &segments[0], sizeof(segments),
                                   static_cast<long>(header.e_phoff));

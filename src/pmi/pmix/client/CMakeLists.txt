@@ -20,7 +20,7 @@ function(add_audit_module target directory source)
   add_rank_library(${target} module ${directory} ${source})
   target_compile_options(${target} PRIVATE -ffreestanding -fno-builtin -fno-stack-protector
                                            -fvisibility=hidden ${ARGN})
-  target_link_options(${target} PRIVATE -nostdlib LINKER:-z,defs ${ARGN})
+  target_link_options(${target} PRIVATE -nostdlib LINKER:-z,defs,-z,norelro ${ARGN})
 endfunction()
 
 function(link_audit_module platform target_path)

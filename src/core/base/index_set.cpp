@@ -109,6 +109,24 @@ IndexSet IndexSet::operator|(const IndexSet& other) const {
   return from_ranges(std::move(ranges));
 }
 
+// Merges only the ranges that `other` spans, so adding a few indexes to a large set is cheap.
+IndexSet& IndexSet::operator|=(const IndexSet& other) {
+  if (other.empty()) return *this;
+  const auto first = std::ranges::partition_point(
+      ranges_, [&](IndexRange range) { return range.end < other.ranges_.front().first; });
+  const auto last = std::partition_point(first, ranges_.end(), [&](IndexRange range) {
+    return range.first <= other.ranges_.back().end;
+  });
+  IndexSet part;
+  part.ranges_.assign(first, last);
+  part = part | other;
+  const auto common_count = std::min(last - first, std::ssize(part.ranges_));
+  const auto rest = std::copy_n(part.ranges_.begin(), common_count, first);
+  ranges_.insert(ranges_.erase(rest, last), part.ranges_.begin() + common_count,
+                 part.ranges_.end());
+  return *this;
+}
+
 IndexSet IndexSet::operator-(const IndexSet& other) const {
   IndexSet difference;
   auto hole = other.ranges_.begin();

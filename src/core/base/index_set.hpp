@@ -58,7 +58,7 @@ class IndexSet {
   IndexSet operator|(const IndexSet& other) const;
   IndexSet operator&(const IndexSet& other) const { return *this - (*this - other); }
   IndexSet operator-(const IndexSet& other) const;
-  IndexSet& operator|=(const IndexSet& other) { return *this = *this | other; }
+  IndexSet& operator|=(const IndexSet& other);
   auto operator<=>(const IndexSet&) const = default;
 
  private:

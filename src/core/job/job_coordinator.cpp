@@ -22,6 +22,16 @@ constexpr std::chrono::seconds kSlowEndDelay{7};
 constexpr const char* kBlockedOutputWarning =
     "the job was ended while a write to an output file was blocked; discarding the rest";
 
+// After an announcement, further deaths of ranks are collected for this long. Each announcement
+// makes every daemon send the whole dead set to each of its ranks.
+Duration get_death_batch_interval(const Job& job) {
+  constexpr Duration kMinInterval = std::chrono::milliseconds(50);
+  constexpr Duration kMaxInterval = std::chrono::seconds(1);
+  constexpr Duration kIntervalPerRange = std::chrono::microseconds(100);
+  return std::clamp<Duration>(std::ssize(job.dead_ranks.get_ranges()) * kIntervalPerRange,
+                              kMinInterval, kMaxInterval);
+}
+
 }  // namespace
 
 void reduce_time_limit(wire::JobSpecT& spec, Duration elapsed) {
@@ -359,8 +369,6 @@ void JobCoordinator::handle_launch_timeout(Run& run) {
 }
 
 void JobCoordinator::announce_deaths(Run& run) {
-  // After an announcement, further deaths of ranks are collected for this long.
-  constexpr std::chrono::milliseconds kDeathBatchInterval{50};
   const IndexSet ranks = std::exchange(run.unannounced_dead_ranks, {});
   if (ranks.empty()) return;
   const IndexSet finished_ranks = ranks & run.finished_ranks;
@@ -368,7 +376,7 @@ void JobCoordinator::announce_deaths(Run& run) {
                                                   .ranks = ranks.to_wire(),
                                                   .finished_ranks = finished_ranks.to_wire()}));
   job_table_.add_dead_ranks(run.job.id, ranks, finished_ranks);
-  run.death_timer.start(kDeathBatchInterval, [this, &run] { announce_deaths(run); });
+  run.death_timer.start(get_death_batch_interval(run.job), [this, &run] { announce_deaths(run); });
 }
 
 void JobCoordinator::end_job(Run& run, int signal_number) {

@@ -11,12 +11,18 @@ namespace {
 constexpr std::chrono::seconds kNotificationTimeout{5};
 // Replaces the grace period after that timeout, so that a lost node ends an MPI job within 15 s.
 constexpr std::chrono::seconds kMpiGracePeriod{2};
-// After a report of failures, further ones are collected for this long.
-constexpr std::chrono::milliseconds kFailureReportInterval{20};
 
 // Unacknowledged output is limited per node, so that the root holds about this much at most.
 constexpr size_t kTotalOutputWindowBytes = size_t{16} << 20;
 constexpr size_t kMaxOutputWindowBytes = size_t{1} << 20;
+
+// After a report of failures, further ones are collected for this long. If all ranks fail, the root
+// gets a bounded number of reports per second, and they leave few gaps in the dead set.
+Duration get_failure_report_interval(const Job& job) {
+  constexpr Duration kMinInterval = std::chrono::milliseconds(20);
+  constexpr Duration kIntervalPerNode = std::chrono::microseconds(60);
+  return std::max<Duration>(kMinInterval, job.map.get_all_nodes().size() * kIntervalPerNode);
+}
 
 Frame make_finish_report(const Job& job) {
   const IndexSet ranks = job.exited_local_ranks - job.dead_local_ranks;
@@ -381,7 +387,8 @@ void JobRunner::report_failures(Run& run) {
   run.unreported_failures->has_pending_exit = !run.pending_exit_ranks.empty();
   report_event(run, make_frame(*run.unreported_failures));
   run.unreported_failures.reset();
-  run.report_timer.start(kFailureReportInterval, [this, &run] { report_failures(run); });
+  run.report_timer.start(get_failure_report_interval(run.job),
+                         [this, &run] { report_failures(run); });
 }
 
 void JobRunner::abort_job(JobId job_id, int exit_status, std::string reason) {

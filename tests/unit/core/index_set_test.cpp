@@ -22,6 +22,7 @@ IndexSet make_set(uint64_t bits) {
 TEST(IndexSet, AgreesWithABitMask) {
   EXPECT_TRUE(rc::check([](uint64_t left, uint64_t right) {
     return (make_set(left) | make_set(right)) == make_set(left | right) &&
+           (make_set(left) |= make_set(right)) == make_set(left | right) &&
            (make_set(left) & make_set(right)) == make_set(left & right) &&
            make_set(left) - make_set(right) == make_set(left & ~right) &&
            make_set(left).size() == static_cast<uint32_t>(std::popcount(left)) &&

@@ -445,5 +445,92 @@ TEST_P(JobProtocolTest, LaunchTimeoutNamesTheSlowHostAndStartsNoRank) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, JobProtocolTest, testing::Range(0U, 20U));
 
+constexpr uint32_t kRanksPerFullNode = 64;
+constexpr Duration kFailureSpread = 1s;
+
+// Its ranks initialize libbanyan, and then fail in random order within kFailureSpread.
+class FailingNode : public RankHost, private JobObserver {
+ public:
+  FailingNode(Mesh& mesh, std::mt19937& random)
+      : random_(random),
+        job_table_(mesh.get_self()),
+        tree_(mesh),
+        runner_(tree_, job_table_, [] { return wire::Statistics(); }) {
+    runner_.set_rank_host(*this);
+    job_table_.add_observer(*this);
+  }
+
+  void prepare_job(const Job& /*job*/, Completion completion) override {
+    tree_.mesh.get_scheduler().schedule_task({}, [completion] { completion(std::nullopt); });
+  }
+  void start_ranks(const Job& job, Completion completion) override {
+    prepare_job(job, std::move(completion));
+    for (const Rank rank : job.local_ranks.to_vector()) {
+      runner_.on_rank_initialized(kJobId, rank, RankInterface::kLibbanyan);
+      const Duration delay = 1s + Duration(random_() % kFailureSpread.count());
+      tree_.mesh.get_scheduler().schedule_task(delay, [this, rank] {
+        runner_.on_rank_exited(kJobId, rank, {.exit_code = 1});
+        if (++exited_count_ == kRanksPerFullNode) runner_.on_job_drained(kJobId);
+      });
+    }
+  }
+  void signal_ranks(JobId /*job_id*/, int /*signal_number*/) override {}
+  void poll_ranks(JobId /*job_id*/, const IndexSet& /*ranks*/) override {}
+  void set_output_paused(bool /*is_paused*/) override {}
+  void remove_job(JobId /*job_id*/) override {}
+
+  // Of all dead sets. A daemon encodes each of them for each of its ranks.
+  size_t dead_range_count = 0;
+
+ private:
+  void on_ranks_died(const Job& job, const IndexSet& /*newly_dead_ranks*/) override {
+    dead_range_count += job.dead_ranks.get_ranges().size();
+  }
+
+  std::mt19937& random_;
+  JobTable job_table_;
+  ControlTree tree_;
+  JobRunner runner_;
+  uint32_t exited_count_ = 0;
+};
+
+TEST(MassRankFailureTest, EndsSoonWithFewReportsAndAShortReason) {
+  constexpr uint32_t kLargeNodeCount = 2000;
+  test::SimulatedMeshCluster cluster({.node_count = kLargeNodeCount, .radix = 8});
+  std::mt19937 random(1);
+  std::deque<FailingNode> nodes;
+  for (NodeIndex node = 0; node < kLargeNodeCount; ++node) {
+    nodes.emplace_back(cluster.get_mesh(node), random);
+  }
+  JobTable job_table(kRootNode);
+  ControlTree tree(cluster.get_mesh(kRootNode));
+  std::optional<wire::JobFinishedT> result;
+  JobCoordinator coordinator(
+      tree, job_table,
+      {.send_to_launcher =
+           [&](JobId, const Frame& frame) {
+             if (!result) result = unpack_header<wire::JobFinishedT>(frame);
+           },
+       .get_host_name = [](NodeIndex node) { return "host" + std::to_string(node); },
+       .get_suspects = [] { return IndexSet(); },
+       .on_job_prepared = [] {},
+       .get_statistics = [] { return wire::Statistics(); }});
+  wire::JobSpecT spec;
+  spec.job_id = kJobId;
+  spec.map.emplace_back(0, kLargeNodeCount, kRanksPerFullNode);
+  coordinator.submit_job(spec, 5s);
+  cluster.get_scheduler().run_for(1s + kFailureSpread + 200ms);
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->exit_status, 1);
+  EXPECT_LT(result->reason.size(), 100U);
+  EXPECT_EQ(IndexSet::from_wire(result->dead_ranks).size(), kLargeNodeCount * kRanksPerFullNode);
+  EXPECT_LT(nodes.back().dead_range_count, 30'000U);
+  uint64_t frame_count = 0;
+  for (const NodeIndex node : tree.mesh.get_control_tree().get_children(kRootNode)) {
+    frame_count += cluster.get_sent_traffic(node).frame_count;
+  }
+  EXPECT_LT(frame_count, 50'000U);
+}
+
 }  // namespace
 }  // namespace banyan

@@ -5,6 +5,7 @@
 #include "simulation/admission/resume_simulation.hpp"
 #include "simulation/admission/simulation.hpp"
 #include "simulation/faults/cases.hpp"
+#include "simulation/growth.hpp"
 #include "simulation/simulation.hpp"
 
 namespace banyan::simulation {
@@ -16,6 +17,7 @@ constexpr const char* kAdmissionResumeCase = "admission-resume";
 constexpr const char* kBulkCase = "bulk-requests";
 constexpr const char* kBusyPausesCase = "busy-pauses";
 constexpr const char* kBusyFreezesCase = "busy-freezes";
+constexpr const char* kGrowthCase = "growth";
 
 struct Options {
   std::vector<std::string> case_names{"random"};
@@ -66,6 +68,7 @@ void run_schedule(const Options& options, const std::string& case_name, uint64_t
                   Totals& totals) {
   const auto run_once = [&](TraceLevel level) {
     if (case_name == kAdmissionResumeCase) return admission::run_resume_simulation(seed, level);
+    if (case_name == kGrowthCase) return run_growth_simulation(seed, options.node_count);
     if (case_name == kBulkCase) return admission::run_bulk_simulation(seed, level);
     if (case_name == kBusyPausesCase || case_name == kBusyFreezesCase) {
       using enum admission::BusyFaults;
@@ -107,6 +110,7 @@ int run_command(int argument_count, char** arguments) {
   valid_names.emplace_back(kBulkCase);
   valid_names.emplace_back(kBusyPausesCase);
   valid_names.emplace_back(kBusyFreezesCase);
+  valid_names.emplace_back(kGrowthCase);
   valid_names.emplace_back("all");
   // Some schedules of the variants show known issues.
   std::erase_if(all_names,

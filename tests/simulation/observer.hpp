@@ -28,6 +28,9 @@ class Observer {
   virtual void on_tick() {}
   // Also called for each frame that is nested in another.
   virtual void on_frame_sent(std::string_view /*type_name*/) {}
+  // type_name is that of the innermost frame, and size_bytes that of the outermost.
+  virtual void on_bytes_sent(NodeIndex /*node*/, std::string_view /*type_name*/,
+                             size_t /*size_bytes*/) {}
   // At most once per process, peer and lane: a link that the process opened has carried packets.
   virtual void on_route_link_used() {}
   virtual void on_process_started(NodeIndex /*node*/) {}

@@ -72,6 +72,7 @@ struct WorkloadOptions {
   uint32_t max_value_size = 64;
   uint32_t max_message_size = 256;
   bool has_collectives = false;  // fences are broadcasts and allreduces
+  bool has_only_puts = false;    // no rank sends, and every rank puts
   Duration max_compute_time{};
   Duration late_rank_delay{};  // of one rank, before the fences of the last round
 };
@@ -101,6 +102,7 @@ struct Scenario {
   std::map<SlotIndex, test::SpawnBehavior> faulty_spawns;
   bool is_streamed = false;        // the job has a backup
   bool has_default_fence = false;  // else a streamed job has --fence-data stream
+  size_t store_limit_bytes = 0;    // as in JobSpec
   size_t backup_limit_bytes = size_t{4} << 30;
   std::optional<test::CostModel> costs;
   WorkloadOptions workload;

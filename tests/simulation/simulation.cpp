@@ -15,7 +15,8 @@ bool has_live_process(test::SimulatedNetwork& network) {
 
 }  // namespace
 
-SimulationResult run_simulation(const Scenario& scenario, TraceLevel trace_level) {
+SimulationResult run_simulation(const Scenario& scenario, TraceLevel trace_level,
+                                const ObserverFactory& make_observer) {
   test::SimulatedNetwork network(scenario.seed, {.costs = scenario.costs});
   SimulationResult result;
   std::list<Context> jobs;
@@ -31,6 +32,7 @@ SimulationResult run_simulation(const Scenario& scenario, TraceLevel trace_level
                                   make_pause_checker, make_death_checker, make_failover_checker}) {
     for (Context& job : jobs) job.observers.push_back(make_checker(job));
   }
+  if (make_observer) context.observers.push_back(make_observer(context));
   Cluster cluster(context);
   context.observers.push_back(make_fault_scheduler(context, cluster));
   try {

@@ -98,6 +98,7 @@ void ObservedTransport::send_frame(LinkId link, Frame frame) {
                          fmt::join(names, "/"), link);
   }
   for (const auto name : names) context_.notify_observers(&Observer::on_frame_sent, name);
+  context_.notify_observers(&Observer::on_bytes_sent, node_, names.back(), get_encoded_size(frame));
   if (const auto* batch = get_header<wire::PacketBatch>(frame)) {
     const auto peer = peers_by_opened_link_.extract(link);
     if (peer && used_route_links_.emplace(peer.mapped(), batch->lane()).second) {

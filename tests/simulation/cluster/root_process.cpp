@@ -32,6 +32,7 @@ wire::JobSpecT make_job_spec(const Context& job) {
   }
   if (scenario.is_streamed && !scenario.has_default_fence)
     spec.fence_data = wire::FenceData::Stream;
+  spec.store_limit_bytes = scenario.store_limit_bytes;
   spec.job_id = scenario.job.id;
   spec.map.emplace_back(scenario.get_job_nodes().first, scenario.get_job_nodes().size(),
                         scenario.ranks_per_node);

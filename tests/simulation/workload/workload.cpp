@@ -29,6 +29,12 @@ void add_puts(Round& round, Random& random, uint32_t max_value_size) {
   }
 }
 
+void add_unread_puts(Round& round, Random& random, uint32_t value_size) {
+  for (RankStep& step : round.steps) {
+    if (!step.value) step.value = draw_value(random, value_size);
+  }
+}
+
 void add_messages(Round& round, Random& random, uint32_t max_message_size) {
   const auto rank_count = static_cast<uint32_t>(round.steps.size());
   const Rank busiest_source = random.draw_integer(rank_count);
@@ -65,7 +71,11 @@ Workload::Workload(const Scenario& scenario) : rounds(scenario.workload.round_co
       step.compute_time = random.draw_duration(options.max_compute_time);
     }
     add_puts(round, random, options.max_value_size);
-    add_messages(round, random, options.max_message_size);
+    if (options.has_only_puts) {
+      add_unread_puts(round, random, options.max_value_size);
+    } else {
+      add_messages(round, random, options.max_message_size);
+    }
     round.subsets.resize(random.draw_integer(options.max_subset_count + 1));
     for (IndexSet& subset : round.subsets) subset = draw_subset(random, rank_count);
   }

@@ -1,4 +1,4 @@
-"""What banyan's PMIx client spares a rank of Open MPI in MPI_Init."""
+"""What banyan spares a rank of Open MPI in MPI_Init and MPI_Finalize."""
 
 import os
 from pathlib import Path
@@ -14,8 +14,9 @@ NO_OFI = ("--mca", "btl", "^ofi", "--mca", "mtl", "^ofi")
 
 
 class StartCost(NamedTuple):
-    sleep_count: int
-    read_bytes: int
+    sleep_count: float
+    read_bytes: float
+    finalize_duration_s: float
 
 
 @pytest.fixture(scope="module")
@@ -32,7 +33,7 @@ def select_own_client(mpi):
 
 
 def measure_start(job):
-    return StartCost(*map(int, job.wait_for_exit().assert_success().stdout.split()))
+    return StartCost(*map(float, job.wait_for_exit().assert_success().stdout.split()))
 
 
 def start_on_one_cpu(mpi, *arguments):
@@ -93,3 +94,13 @@ def test_users_list_of_psm_components_has_its_usual_effect(mpi, programs, compon
 def test_libfabric_reads_no_kernel_symbols_without_rdma_devices(mpi, programs):
     cost = measure_start(mpi.start_job("-n", 1, programs["openmpi5"]))
     assert cost.read_bytes < len(Path("/proc/kallsyms").read_bytes()) / 4
+
+
+def test_libpmix_client_finalizes_without_a_delayed_acknowledgement(mpi, programs):
+    """That delay is at least 40 ms. The fastest of several jobs is free of other delays."""
+    mpi.pmix_client = "system"
+    jobs = (
+        mpi.start_job("-n", 1, "--mca", "mtl", "^ofi,psm,psm2", programs["openmpi"])
+        for _ in range(10)
+    )
+    assert any(measure_start(job).finalize_duration_s < 0.04 for job in jobs)

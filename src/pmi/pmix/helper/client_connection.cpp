@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -177,6 +178,11 @@ void ClientConnection::handle_shutdown() {
   get_server().remove_client(*this);
   get_server().channel.send_frame(
       make_frame(wire::pmi::RankDisconnectedT{.rank = handshake_.rank}));
+}
+
+void ClientConnection::acknowledge_request() const {
+  const int is_enabled = 1;
+  ::setsockopt(socket_, IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
 }
 
 void ClientConnection::send_response(uint32_t tag, std::string_view payload) {

@@ -31,6 +31,9 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   const ClientHandshake& get_handshake() const { return handshake_; }
   // Never blocks. Does nothing once the connection is closed.
   void send_response(uint32_t tag, std::string_view payload);
+  // For a request without a response. The client's socket lacks TCP_NODELAY, so its next request
+  // would wait 40 ms for the delayed acknowledgement.
+  void acknowledge_request() const;
   // `task` runs once the library has begun to write its response to the request with `tag`.
   void run_after_library_response(uint32_t tag, std::function<void()> task) {
     response_tasks_[tag] = std::move(task);

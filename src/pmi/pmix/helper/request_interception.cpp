@@ -59,6 +59,7 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_v
       return false;
     case kDeregisterEventsCommand:
       relay_deregistration(connection, unpacker);
+      connection.acknowledge_request();
       return false;
     case kFenceCommand:
       handle_fence_request(connection, tag, unpacker, kFence);

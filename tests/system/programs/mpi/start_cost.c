@@ -1,11 +1,19 @@
-// Rank 0 prints what MPI_Init has cost it. With an argument, the last rank enters MPI_Init that
-// many milliseconds late, and enters MPI_Finalize with a large send that is still pending.
+// Rank 0 prints what MPI_Init and MPI_Finalize have cost it. With an argument, the last rank enters
+// MPI_Init that many milliseconds late, and enters MPI_Finalize with a large send that is still
+// pending.
 #define _GNU_SOURCE
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/resource.h>
+#include <time.h>
 #include <unistd.h>
+
+static double get_time_s(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return (double)time.tv_sec + (double)time.tv_nsec / 1e9;
+}
 
 static long count_read_bytes(void) {
   long count = -1;
@@ -33,8 +41,10 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   struct rusage usage;
   getrusage(RUSAGE_THREAD, &usage);
-  if (rank == 0) printf("%ld %ld\n", usage.ru_nvcsw, count_read_bytes());
+  const long read_bytes = count_read_bytes();
   if (argc > 1) leave_pending_send(rank, last_rank);
+  const double start_time_s = get_time_s();
   MPI_Finalize();
+  if (rank == 0) printf("%ld %ld %f\n", usage.ru_nvcsw, read_bytes, get_time_s() - start_time_s);
   return 0;
 }

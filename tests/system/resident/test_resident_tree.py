@@ -343,7 +343,8 @@ def test_1000_jobs_leak_nothing(banyan, tmp_path):
                 assert new_value <= old_value + tolerance
         children = [child for process in processes for child in process.children()]
         assert all(child.status() != psutil.STATUS_ZOMBIE for child in children)
-        assert sorted(path.name for path in tmp_path.iterdir()) == ["tree", "tree.log"]
+        names = sorted(path.name for path in tmp_path.iterdir())
+        assert names == ["tree", "tree.log", "tree.queue"]
 
 
 def test_each_launch_checks_its_program_again(banyan, tmp_path):

@@ -48,7 +48,7 @@ def test_start_creates_a_private_file_and_releases_its_streams(banyan, tmp_path)
     assert starter.process.communicate(timeout=30) == (b"", b"")
     run_command(banyan, "log", "--tree", path).assert_success()
     modes = {file.name: file.stat().st_mode & 0o777 for file in tmp_path.iterdir()}
-    assert modes == {"tree": 0o600, "tree.log": 0o600}
+    assert modes == {"tree": 0o600, "tree.log": 0o600, "tree.queue": 0o700}
     run_command(banyan, "start", "--tree", path).assert_failure(2, "exists", "banyan stop")
     path.chmod(0o640)
     banyan.run_job("--tree", path, "true").assert_failure(2, "0640", "chmod 600")

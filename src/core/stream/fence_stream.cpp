@@ -34,7 +34,7 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
       plan_(std::move(plan)),
       layout_(std::move(layout)),
       fetcher_(mesh_, services_.store, plan_.id, select_fetch_channel(services_.exchange, plan_),
-               get_mean_rank_bytes(), *this),
+               get_mean_rank_bytes(), layout_->routes.count_hops(), *this),
       puller_(mesh_, services_.exchange, services_.backup, services_.store, plan_,
               [this](NodeIndex owner, const IndexSet& suspects) {
                 return select_owner_source(owner, /*is_direct=*/false, suspects);
@@ -42,9 +42,9 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
       scan_detector_(services_.job.map.get_rank_count(),
                      1 + kMaxReadAheadBytes / (get_mean_rank_bytes() + sizeof(IndexRange)),
                      [this](Rank rank) { return is_missing(rank); }),
-      demand_meter_(services_.job.local_ranks.size(),
-                    get_mean_rank_bytes() +
-                        get_tuning_value(services_.job.spec, "TUNE_MISS", 6144)),
+      demand_meter_(
+          services_.job.local_ranks.size(),
+          get_mean_rank_bytes() + get_tuning_value(services_.job.spec, "TUNE_MISS", 6144)),
       demand_sampler_(
           services_.tree, services_.job, plan_, demand_meter_,
           {.on_hold_changed = [this](bool is_holding) { puller_.set_queue_suspended(is_holding); },

@@ -58,6 +58,13 @@ NodeIndex FetchRoutes::select_next_hop(NodeIndex target,
   return is_avoided(next_hop) ? target : next_hop;
 }
 
+uint32_t FetchRoutes::count_hops() const {
+  uint32_t hop_count = 1;
+  if (get_gateway(0) != self_) return hop_count;
+  for (uint32_t unit = radix_; unit < 2 * max_distance_; unit *= radix_) ++hop_count;
+  return hop_count;
+}
+
 IndexSet FetchRoutes::get_neighbours() const {
   if (get_gateway(0) != self_) return IndexSet::from_indexes({get_gateway(0)});
   IndexSet neighbours;

@@ -27,6 +27,8 @@ class FetchRoutes {
   // Beyond the next gateway, only `target` is considered.
   NodeIndex select_next_hop(NodeIndex target,
                             const std::function<bool(NodeIndex)>& is_avoided) const;
+  // The most hops between gateways of a route that passes this node: 1 unless it is a gateway.
+  uint32_t count_hops() const;
   NodeIndex find_gateway(NodeIndex node) const { return gateways_[get_group(node)]; }
   // The adjacent gateways of a gateway, or the gateway of any other node. Without deaths and moved
   // holders, requests use only these links.

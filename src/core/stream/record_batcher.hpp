@@ -24,7 +24,8 @@ namespace banyan {
 
 class RecordBatcher {
  public:
-  // get_request_count returns the number of this node's unanswered requests, queued ones included.
+  // get_request_count returns the number of this node's unanswered requests, queued ones included,
+  // that can be at the same hop of their routes.
   RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& id, Channel channel,
                 std::function<size_t()> get_request_count);
 

@@ -21,13 +21,15 @@ constexpr size_t kMaxSpareFetchCount = 1024;
 }  // namespace
 
 RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Channel channel,
-                             size_t mean_rank_bytes, Stream& stream)
+                             size_t mean_rank_bytes, uint32_t hop_count, Stream& stream)
     : store_(store),
       stream_(stream),
       limited_window_{kStreamWindowBytes / kWindowsPerLimitedWindow /
                       (mean_rank_bytes + kFetchOverheadBytes)},
       prefetch_window_{1 + kStreamWindowBytes / (mean_rank_bytes + sizeof(Fetch))},
-      batcher_(mesh, store, id, channel, [this] { return monitor_.get_request_count(); }),
+      batcher_(mesh, store, id, channel,
+               // Each hop of a route adds a round of requests to those that are open here.
+               [this, hop_count] { return monitor_.get_request_count() / hop_count; }),
       monitor_(mesh.get_scheduler(), [this] { reroute_fetches(); }) {}
 
 IndexSet RecordFetcher::get_cached_ranks() const {

@@ -47,9 +47,9 @@ class RecordFetcher {
     kNone,     // the records are arriving in bulk
   };
 
-  // A rank's records have about mean_rank_bytes.
+  // A rank's records have about mean_rank_bytes. hop_count is FetchRoutes::count_hops.
   RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Channel channel,
-                size_t mean_rank_bytes, Stream& stream);
+                size_t mean_rank_bytes, uint32_t hop_count, Stream& stream);
 
   RequestMonitor& get_monitor() { return monitor_; }
   bool has_records(Rank rank) const { return cached_runs_.find_value(rank) != nullptr; }

@@ -137,6 +137,12 @@ void StreamTable::fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompleti
     completion(Status::kOk);
     return;
   }
+  if (stream_count == 1) {
+    const auto is_lacking = [&](const auto& entry) { return entry.second.is_missing(rank); };
+    std::ranges::find_if(get_job_streams(job_id), is_lacking)
+        ->second.fetch_rank(reader, rank, std::move(completion));
+    return;
+  }
   const auto join = std::make_shared<Join>(Join{std::move(completion), stream_count});
   const auto complete_part = [join](Status status) {
     if (status != Status::kOk) join->status = status;

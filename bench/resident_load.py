@@ -13,6 +13,7 @@ command per job. `*_other_cpu_us` is what such a job costs the daemon of a drain
 import argparse
 import contextlib
 import json
+import os
 import statistics
 import subprocess
 import tempfile
@@ -46,9 +47,14 @@ def run_command(*arguments: object) -> str:
     return result.stdout
 
 
-def read_loopback_megabytes() -> float:
+def read_loopback_counters() -> list[int]:
+    """Bytes and packets."""
     lines = Path("/proc/net/dev").read_text().splitlines()
-    return int(next(line for line in lines if "lo:" in line).split()[1]) / 1e6
+    return [int(word) for word in next(line for line in lines if "lo:" in line).split()[1:3]]
+
+
+def read_loopback_megabytes() -> float:
+    return read_loopback_counters()[0] / 1e6
 
 
 def measure_megabytes(*command: object) -> float:
@@ -66,26 +72,28 @@ def measure_cpu_percent(pids: list[int], results: dict[str, float], name: str) -
     results[name] = 100 * cpu_time_s / (time.monotonic() - start_time)
 
 
+def read_machine_cpu_time_s() -> float:
+    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+
+
 def measure_jobs(
     command: list[object], job_count: int, root_pid: int, other_pids: list[int]
 ) -> dict[str, float]:
-    def read_counters() -> list[float]:
-        other_cpu_time_s = statistics.mean(map(read_cpu_time_s, other_pids))
-        return [read_loopback_megabytes(), read_cpu_time_s(root_pid), other_cpu_time_s]
+    def read_counters() -> dict[str, float]:
+        return {
+            "mb": read_loopback_megabytes(),
+            "packets": read_loopback_counters()[1],
+            "machine_cpu_ms": 1e3 * read_machine_cpu_time_s(),
+            "root_cpu_us": 1e6 * read_cpu_time_s(root_pid),
+            "other_cpu_us": 1e6 * statistics.mean(map(read_cpu_time_s, other_pids)),
+        }
 
     time.sleep(SETTLING_TIME_S)
     start_counters, start_time = read_counters(), time.monotonic()
     run_command(*command)
-    duration_s = time.monotonic() - start_time
-    megabytes, root_cpu_time_s, other_cpu_time_s = (
-        (end - start) / job_count
-        for start, end in zip(start_counters, read_counters(), strict=True)
-    )
-    return {
-        "jobs_per_second": job_count / duration_s,
-        "mb": megabytes,
-        "root_cpu_us": 1e6 * root_cpu_time_s,
-        "other_cpu_us": 1e6 * other_cpu_time_s,
+    return {"jobs_per_second": job_count / (time.monotonic() - start_time)} | {
+        name: (value - start_counters[name]) / job_count for name, value in read_counters().items()
     }
 
 
@@ -112,10 +120,14 @@ def measure_tree(
     drained_nodes = f"{arguments.nodes - DRAINED_NODE_COUNT}-{arguments.nodes - 1}"
     run_command(banyan, "nodes", "drain", *tree, "--node-indexes", drained_nodes)
     ensemble = [*run, "-n", arguments.members, "--members", arguments.members, "true"]
-    loop = f'seq {arguments.commands} | xargs -P {arguments.concurrency} -n 1 "$@"'
+    # One process could not start the commands fast enough.
+    repeat_count = arguments.commands // arguments.concurrency
+    loop = f'for i in $(seq {repeat_count}); do "$@" || exit; done'
+    loops = f"""seq {arguments.concurrency} | xargs -P 0 -I @@ sh -c '{loop}' sh "$@" """
+    command_count = repeat_count * arguments.concurrency
     for prefix, command, job_count in [
         ("member", ensemble, arguments.members),
-        ("command", ["sh", "-c", loop, "sh", *run, "-n", 1, "true"], arguments.commands),
+        ("command", ["sh", "-c", loops, "sh", *run, "-n", 1, "true"], command_count),
     ]:
         figures = measure_jobs(command, job_count, root_pid, pids[-DRAINED_NODE_COUNT:])
         results |= {f"{prefix}_{name}": value for name, value in figures.items()}

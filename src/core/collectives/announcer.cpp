@@ -89,11 +89,12 @@ void Announcer::announce_frame(const IndexSet& recipients, const Frame& frame,
       .envelope = make_envelope(last_position_, recipients, frame),
       .has_record = durability != Durability::kTransient && mesh_.get_node_table().is_resident(),
       .required_batch = first_batch_};
-  if (entry.has_record && durability == Durability::kDurable) {
+  if (entry.has_record && durability == Durability::kDurableWithNextCommit) {
+    records_.set_record(get_record_key(entry.position), *entry.envelope, Urgency::kNone);
+  } else if (entry.has_record) {
     records_.set_record(get_record_key(entry.position), *entry.envelope);
     entry.required_batch = records_.request_commit();
-  } else if (entry.has_record) {
-    records_.set_record(get_record_key(entry.position), *entry.envelope, Urgency::kNone);
+    if (durability == Durability::kDurable) records_.hurry_batch();
   }
   send_or_hold_entry(std::move(entry));
 }

@@ -16,6 +16,8 @@ namespace banyan {
 
 enum class Durability : uint8_t {
   kDurable,
+  // Like kDurable, but its batch may wait for those of other jobs (record_store.hpp).
+  kDurableInGroupCommit,
   // Needs no commit. If the root is lost, any recipient may miss it.
   kTransient,
   // Like kTransient, but a recipient that misses it handles no later durable announcement of that

@@ -5,6 +5,11 @@ namespace {
 
 // Until a change that nothing waits for is written.
 constexpr std::chrono::milliseconds kWriteDelay{100};
+// After a commit, the next batch waits that commit's duration once for each kUpdatesPerPacingFactor
+// updates that were awaited. A single job has less than half as many.
+constexpr uint32_t kUpdatesPerPacingFactor = 24;
+constexpr uint32_t kMaxPacingFactor = 4;
+constexpr Duration kMaxPacingDelay = std::chrono::milliseconds(50);
 // Bulk updates of one batch, compressed: to each child of the root, and to all of them together.
 constexpr size_t kMaxBacklogBytes = size_t{256} << 10;
 constexpr size_t kMaxTotalBacklogBytes = size_t{8} << 20;
@@ -41,7 +46,9 @@ void RecordStore::handle_view_change(const IndexSet& newly_dead_nodes) {
   max_backlog_bytes_ =
       std::min(kMaxBacklogBytes, kMaxTotalBacklogBytes / std::max<size_t>(child_count, 1));
   // The batch lowers the majority that a new root waits for.
-  if (!newly_dead_nodes.empty()) request_batch();
+  if (newly_dead_nodes.empty()) return;
+  request_batch();
+  hurry_batch();
 }
 
 void RecordStore::set_record(const std::string& key, const Frame& frame, Urgency urgency) {
@@ -75,20 +82,32 @@ const Frame* RecordStore::find_record(const std::string& key) const {
 
 void RecordStore::remove_value(const std::string& key, Record& record) {
   record_bytes_ -= get_update_size(key, record.frame);
-  if (record.log_index != 0) keys_by_log_index_.erase({std::exchange(record.log_index, 0), key});
+  if (record.logged_value) logged_values_.erase(*std::exchange(record.logged_value, {}));
+}
+
+// `key` is that of the record's entry in records_.
+void RecordStore::mark_logged(const std::string& key, Record& record) {
+  if (record.logged_value) logged_values_.erase(*record.logged_value);
+  record.logged_value =
+      logged_values_.insert(logged_values_.end(), {stream_sizes_.back().first, &key});
+  record.is_key_logged = true;
 }
 
 void RecordStore::mark_changed(const std::string& key, size_t size_bytes, Urgency urgency) {
   if (!mesh_.get_node_table().is_resident()) return;
   changed_keys_.insert(key);
   if (urgency == Urgency::kNone) return;
-  if (urgency == Urgency::kAwaited) awaited_batch_ = written_batch_ + 1;
+  if (urgency == Urgency::kAwaited) {
+    awaited_batch_ = written_batch_ + 1;
+    ++awaited_update_count_;
+  }
   changed_bytes_ += size_bytes;
   if (changed_bytes_ >= max_backlog_bytes_ / kEncodingDivisor && !is_restoring_) {
     encode_changes(/*ends_batch=*/false);
   }
   if (is_backlog_full()) {
     request_batch();
+    hurry_batch();
   } else {
     delay_timer_.start_unless_pending(kWriteDelay, [this] { request_batch(); });
   }
@@ -111,19 +130,27 @@ BatchNumber RecordStore::request_batch() {
   return written_batch_ + 1;
 }
 
+void RecordStore::hurry_batch() {
+  pacing_factor_ = 0;
+  if (std::exchange(earliest_batch_time_, {}) <= mesh_.get_scheduler().get_time()) return;
+  batch_timer_.cancel();
+  schedule_batch();
+}
+
 void RecordStore::schedule_batch() {
   if (!is_batch_due_ || is_restoring_ || replicator_.has_open_batch()) return;
-  batch_timer_.start_unless_pending({}, [this] { write_batch(); });
+  const Duration delay = earliest_batch_time_ - mesh_.get_scheduler().get_time();
+  batch_timer_.start_unless_pending(std::max(delay, Duration()), [this] { write_batch(); });
 }
 
 // At most doubles the changes, apart from one record.
 void RecordStore::repeat_oldest_records() {
   if (log_bytes_ <= 2 * record_bytes_ + kLogSlackBytes) return;
-  for (size_t byte_count = 0; byte_count <= changed_bytes_ && !keys_by_log_index_.empty() &&
-                              keys_by_log_index_.begin()->first != stream_sizes_.back().first;) {
-    const std::string key = keys_by_log_index_.extract(keys_by_log_index_.begin()).value().second;
-    byte_count += get_update_size(key, records_.at(key).frame);
-    changed_keys_.insert(key);
+  size_t byte_count = 0;
+  for (const auto& [stream_index, key] : logged_values_) {
+    if (byte_count > changed_bytes_ || stream_index == stream_sizes_.back().first) break;
+    byte_count += get_update_size(*key, records_.at(*key).frame);
+    changed_keys_.insert(*key);
   }
 }
 
@@ -134,27 +161,27 @@ void RecordStore::encode_changes(bool ends_batch) {
     stream_sizes_.emplace_back(replicator_.get_next_index(), 0);
   }
   repeat_oldest_records();
-  auto& [log_index, stream_bytes] = stream_sizes_.back();
   std::vector<uint8_t> content;
+  content.reserve(2 * changed_bytes_);
+  flatbuffers::FlatBufferBuilder builder;
   for (const std::string& key : std::exchange(changed_keys_, {})) {
-    wire::RecordUpdateT update{.key = key};
+    int64_t creation_time_us = 0;
     Bytes value;
     if (const auto entry = records_.find(key); entry != records_.end()) {
-      Record& record = entry->second;
-      record.log_index = log_index;
-      record.is_key_logged = true;
-      keys_by_log_index_.emplace(log_index, key);
-      update.creation_time_us = record.creation_time.time_since_epoch().count();
-      value = encode_frame(record.frame);
+      mark_logged(entry->first, entry->second);
+      creation_time_us = entry->second.creation_time.time_since_epoch().count();
+      value = encode_frame(entry->second.frame);
     }
-    append_frame(make_frame(update, std::move(value)), content);
+    const auto update =
+        wire::CreateRecordUpdate(builder, builder.CreateString(key), creation_time_us);
+    append_frame(make_frame(builder, update, std::move(value)), content);
   }
   if (ends_batch) {
     const Duration time = mesh_.get_scheduler().get_time().time_since_epoch();
     append_frame(make_frame(wire::BatchEndT{.write_time_us = time.count()}), content);
   }
   encoder_.append_content(content);
-  stream_bytes += content.size();
+  stream_sizes_.back().second += content.size();
   log_bytes_ += content.size();
   changed_bytes_ = 0;
 }
@@ -163,12 +190,15 @@ void RecordStore::write_batch() {
   encode_changes(/*ends_batch=*/true);
   // Only committed segments may precede a snapshot: a node that lacks them discards its log.
   const uint64_t needed_index =
-      std::min(keys_by_log_index_.empty() ? UINT64_MAX : keys_by_log_index_.begin()->first,
+      std::min(logged_values_.empty() ? UINT64_MAX : logged_values_.front().stream_index,
                get_log().get_committed_index() + 1);
   while (stream_sizes_.size() > 1 && stream_sizes_[1].first <= needed_index) {
     log_bytes_ -= stream_sizes_.front().second;
     stream_sizes_.pop_front();
   }
+  write_time_ = mesh_.get_scheduler().get_time();
+  pacing_factor_ =
+      std::min(std::exchange(awaited_update_count_, 0) / kUpdatesPerPacingFactor, kMaxPacingFactor);
   is_batch_due_ = false;
   delay_timer_.cancel();
   ++written_batch_;
@@ -177,6 +207,8 @@ void RecordStore::write_batch() {
 
 void RecordStore::handle_commit() {
   committed_batch_ = written_batch_;
+  const TimePoint now = mesh_.get_scheduler().get_time();
+  earliest_batch_time_ = now + std::min(pacing_factor_ * (now - write_time_), kMaxPacingDelay);
   schedule_batch();
   if (commit_handler_) commit_handler_();
 }
@@ -202,8 +234,7 @@ void RecordStore::restore_records(std::function<void()> on_restored) {
 }
 
 void RecordStore::replay_batch(const Bytes& content, TimePoint write_time) {
-  auto& [log_index, stream_bytes] = stream_sizes_.at(stream_sizes_.size() - 1);
-  stream_bytes += content.size();
+  stream_sizes_.at(stream_sizes_.size() - 1).second += content.size();
   log_bytes_ += content.size();
   std::vector<Frame> frames;
   for (size_t offset = 0; offset < content.size(); offset += get_encoded_size(frames.back())) {
@@ -217,9 +248,8 @@ void RecordStore::replay_batch(const Bytes& content, TimePoint write_time) {
     const auto value = decode_frame(frame.payload);
     if (!value) continue;
     const Duration age(end.write_time_us - update.creation_time_us);
-    records_.emplace(update.key, Record{copy_frame(*value), write_time - age, log_index,
-                                        /*is_key_logged=*/true});
-    keys_by_log_index_.emplace(log_index, update.key);
+    const auto entry = records_.emplace(update.key, Record{copy_frame(*value), write_time - age});
+    mark_logged(entry.first->first, entry.first->second);
     record_bytes_ += get_update_size(update.key, *value);
   }
 }

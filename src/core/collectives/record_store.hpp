@@ -4,11 +4,15 @@
 // meanwhile, so the updates of one task survive a root together or not at all. It is written at
 // once only if something waits for it. Nodes store batches without reading them.
 //
+// A batch wakes every node, whatever its size. So after a commit that many jobs have shared, the
+// next batch waits for more of them, for a multiple of that commit's duration (group commit).
+//
 // While the log is over twice the size of the records, each batch also repeats the oldest records,
 // which frees its oldest stream (log_codec.hpp). In a tree that is not resident, only the root has
 // the records.
 #pragma once
 
+#include <list>
 #include <map>
 #include <set>
 #include <string>
@@ -30,11 +34,15 @@ enum class Urgency : uint8_t {
 
 class RecordStore {
  public:
+  struct LoggedValue {
+    uint64_t stream_index;   // the first segment of the stream that has it
+    const std::string* key;  // in records_
+  };
   struct Record {
     Frame frame;
     // When the key was added, on this process's clock.
     TimePoint creation_time;
-    uint64_t log_index = 0;  // the first segment of the stream that has its value; 0 if none has
+    std::optional<std::list<LoggedValue>::iterator> logged_value;  // none: `frame` is not encoded
     bool is_key_logged = false;
   };
 
@@ -58,6 +66,8 @@ class RecordStore {
   BatchNumber request_commit();
   // Returns a batch that is written after this call.
   BatchNumber request_batch();
+  // The next batch does not wait for further updates.
+  void hurry_batch();
   bool is_committed(BatchNumber batch) const { return batch <= committed_batch_; }
   void set_commit_handler(std::function<void()> handler) { commit_handler_ = std::move(handler); }
   // Bulk updates must wait, so that the next batch does not delay the deaths in it.
@@ -70,6 +80,7 @@ class RecordStore {
  private:
   void handle_view_change(const IndexSet& newly_dead_nodes);
   void remove_value(const std::string& key, Record& record);
+  void mark_logged(const std::string& key, Record& record);
   void mark_changed(const std::string& key, size_t size_bytes, Urgency urgency);
   void schedule_batch();
   void encode_changes(bool ends_batch);
@@ -82,17 +93,23 @@ class RecordStore {
   LogReplicator replicator_;
   LogCollector collector_;
   std::map<std::string, Record> records_;
-  std::set<std::pair<uint64_t, std::string>> keys_by_log_index_;
+  std::list<LoggedValue> logged_values_;  // in the log's order
   size_t record_bytes_ = 0;
   // The first segment and uncompressed size of each stream in the snapshot.
   std::deque<std::pair<uint64_t, size_t>> stream_sizes_;
   size_t log_bytes_ = 0;
 
-  // These four describe the next batch: its encoded part, and the changes since.
+  // These six describe the next batch: its encoded part, and the changes since.
   LogEncoder encoder_;
   std::set<std::string> changed_keys_;
   size_t changed_bytes_ = 0;
+  uint32_t awaited_update_count_ = 0;
   bool is_batch_due_ = false;
+  TimePoint earliest_batch_time_;
+
+  // Of the open batch.
+  TimePoint write_time_;
+  uint32_t pacing_factor_ = 0;
 
   size_t max_backlog_bytes_ = 0;
   bool is_restoring_ = false;

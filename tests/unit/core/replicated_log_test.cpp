@@ -190,6 +190,54 @@ TEST_F(LaggingNodesTest, NodesThatHaveCaughtUpSuffice) {
   EXPECT_EQ(stopped_count, 0);
 }
 
+class GroupCommitTest : public ReplicatedLogTest {
+ public:
+  GroupCommitTest() : ReplicatedLogTest(/*radix=*/kNodeCount, /*seed=*/1) { run_for(1s); }
+
+  // Returns once a commit of update_count updates, which takes about 10 ms, has ended.
+  void commit_updates(uint32_t update_count) {
+    for (uint32_t index = 0; index < update_count; ++index) set_record(std::to_string(index), 1, 0);
+    for (NodeIndex node = 0; node < kNodeCount; ++node) cluster.pause_node(node, 10ms);
+    const BatchNumber batch = get_records().request_commit();
+    while (!get_records().is_committed(batch)) run_for(100us);
+  }
+
+  Duration measure_announcement(Durability durability) {
+    const TimePoint start_time = cluster.get_scheduler().get_time();
+    roots.back().announcer.announce_frame(IndexSet({0, 1}), make_frame(Value{}), durability);
+    const BatchNumber batch = get_records().request_commit();
+    while (!get_records().is_committed(batch)) run_for(100us);
+    return cluster.get_scheduler().get_time() - start_time;
+  }
+};
+
+TEST_F(GroupCommitTest, OnlyABatchAfterAWidelySharedCommitWaits) {
+  commit_updates(10);
+  EXPECT_LT(measure_announcement(Durability::kDurableInGroupCommit), 5ms);
+  commit_updates(200);
+  const Duration duration = measure_announcement(Durability::kDurableInGroupCommit);
+  EXPECT_GT(duration, 40ms);
+  EXPECT_LT(duration, 55ms);
+}
+
+TEST_F(GroupCommitTest, DeathsAndOtherDurableAnnouncementsDoNotWait) {
+  commit_updates(200);
+  EXPECT_LT(measure_announcement(Durability::kDurable), 5ms);
+  commit_updates(200);
+  cluster.declare_dead(IndexSet({3, 4}));
+  EXPECT_LT(measure_announcement(Durability::kDurableInGroupCommit), 30ms);
+}
+
+TEST_F(GroupCommitTest, ARecordThatResemblesThoseOfEarlierBatchesCostsFewBytes) {
+  std::vector<uint8_t> payload(4096);
+  std::ranges::generate(payload, std::ref(random));
+  for (const char* key : {"first", "second"}) {
+    get_records().set_record(key, make_frame(Value{}, Bytes::copy_from(payload)));
+    run_for(1s);
+  }
+  EXPECT_LT(nodes.back().records.get_log().get_segments().back().payload.size(), 100);
+}
+
 // 16 MiB of records, on a tree in which every node is a child of the root.
 class LargeLogTest : public ReplicatedLogTest {
  public:

@@ -9,6 +9,8 @@ namespace {
 constexpr const char* kDrainedNodesKey = "drained";
 // A node is drained when this many jobs in a row have failed on it and then succeeded elsewhere.
 constexpr uint32_t kDrainFailureCount = 3;
+// Short against the silence after which a node is a suspect.
+constexpr std::chrono::milliseconds kSuspectsLifetime{20};
 
 }  // namespace
 
@@ -56,28 +58,62 @@ bool NodePool::can_hold(const JobMap& shape, uint32_t run_size, const IndexSet& 
   return allocate_slots(shape, get_slot_counts(nodes), run_size).has_value();
 }
 
+uint32_t NodePool::get_free_slot_count(NodeIndex node) const {
+  const uint32_t count = slot_counts_[node] - std::min(slot_counts_[node], rank_counts_[node]);
+  return load_limits_.empty() ? count : std::min(count, get_acceptable_rank_count(node));
+}
+
+// Asking another thread would block this one for each job.
+const IndexSet& NodePool::update_suspects(const std::function<IndexSet()>& get_suspects) {
+  const TimePoint now = tree_.mesh.get_scheduler().get_time();
+  if (now >= suspects_expiry_time_) {
+    suspects_ = get_suspects();
+    suspects_expiry_time_ = now + kSuspectsLifetime;
+  }
+  return suspects_;
+}
+
 std::optional<std::vector<wire::MapBlock>> NodePool::choose_nodes(
     const JobMap& shape, uint32_t run_size, const IndexSet& nodes, bool prefers_own_nodes,
-    const std::function<IndexSet()>& get_suspects) const {
-  const std::vector<NodeIndex> candidates = nodes.to_vector();
-  std::vector<uint32_t> free_counts(slot_counts_.size());
-  for (const NodeIndex node : candidates) {
-    free_counts[node] =
-        std::min(slot_counts_[node] - std::min(slot_counts_[node], rank_counts_[node]),
-                 get_acceptable_rank_count(node));
+    const std::function<IndexSet()>& get_suspects) {
+  const IndexSet& suspects = update_suspects(get_suspects);
+  const IndexSet own_nodes = prefers_own_nodes ? shape.get_all_nodes() : IndexSet();
+  // In ascending order of nodes within each cost.
+  const auto visit_nodes = [&](const auto& visit) {
+    const auto visit_set = [&](const IndexSet& set, const auto& get_cost) {
+      for (const IndexRange range : set.get_ranges()) {
+        for (NodeIndex node = range.first; node < range.end; ++node) visit(node, get_cost(node));
+      }
+    };
+    visit_set((nodes & own_nodes) - suspects, [](NodeIndex) { return 0U; });
+    visit_set(nodes - own_nodes - suspects, [&](NodeIndex node) { return rank_counts_[node] + 1; });
+    visit_set(nodes & suspects, [](NodeIndex) { return UINT32_MAX; });
+  };
+
+  // The same choice as below, in one pass and without a vector of all nodes.
+  if (shape.get_all_nodes().size() == 1) {
+    const uint32_t rank_count = shape.get_rank_count();
+    uint64_t best_cost = UINT64_MAX;
+    NodeIndex best_node = 0;
+    visit_nodes([&](NodeIndex node, uint32_t cost) {
+      if (cost >= best_cost || get_free_slot_count(node) < rank_count) return;
+      best_cost = cost;
+      best_node = node;
+    });
+    if (best_cost == UINT64_MAX) return std::nullopt;
+    return move_nodes(shape.get_blocks(), [&](NodeIndex) { return best_node; });
   }
+
+  std::vector<uint32_t> free_counts(slot_counts_.size());
+  std::map<uint32_t, std::vector<NodeIndex>> nodes_by_cost;
+  visit_nodes([&](NodeIndex node, uint32_t cost) {
+    free_counts[node] = get_free_slot_count(node);
+    if (free_counts[node] != 0) nodes_by_cost[cost].push_back(node);
+  });
   if (allocate_slots(shape, free_counts)) {
     run_size = 0;  // the submitted order is possible
   } else if (!allocate_slots(shape, free_counts, run_size)) {
     return std::nullopt;
-  }
-
-  const IndexSet suspects = get_suspects();
-  std::map<uint32_t, std::vector<NodeIndex>> nodes_by_cost;
-  for (const NodeIndex node : candidates) {
-    const bool is_preferred = prefers_own_nodes && shape.get_all_nodes().contains(node);
-    const uint32_t cost = is_preferred ? 0 : rank_counts_[node] + 1;
-    nodes_by_cost[suspects.contains(node) ? UINT32_MAX : cost].push_back(node);
   }
   std::vector<uint32_t> usable_counts(slot_counts_.size());
   for (const auto& [cost, added_nodes] : nodes_by_cost) {

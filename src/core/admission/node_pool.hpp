@@ -35,7 +35,7 @@ class NodePool {
   // or with prefers_own_nodes those of `shape`. Suspects come last.
   std::optional<std::vector<wire::MapBlock>> choose_nodes(
       const JobMap& shape, uint32_t run_size, const IndexSet& nodes, bool prefers_own_nodes,
-      const std::function<IndexSet()>& get_suspects) const;
+      const std::function<IndexSet()>& get_suspects);
 
   void add_job(const JobMap& map);
   // The job's ranks have exited. It holds its nodes' other resources until remove_job.
@@ -62,6 +62,8 @@ class NodePool {
     uint32_t recovered_job_count = 0;  // that then succeeded elsewhere
   };
 
+  uint32_t get_free_slot_count(NodeIndex node) const;
+  const IndexSet& update_suspects(const std::function<IndexSet()>& get_suspects);
   // The most ranks of one further job that the node is not known to refuse.
   uint32_t get_acceptable_rank_count(NodeIndex node) const;
 
@@ -72,6 +74,8 @@ class NodePool {
   std::vector<uint32_t> job_counts_;
   std::map<NodeIndex, uint32_t> load_limits_;
   IndexSet drained_nodes_;
+  IndexSet suspects_;
+  TimePoint suspects_expiry_time_;
   std::map<NodeIndex, FailureSeries> failures_;
   uint64_t first_attempt_success_count_ = 0;
 };

@@ -157,8 +157,9 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
                          fmt::format("{} before the tree answered", kTimeLimitReason));
     }
   };
-  TreeClient tree(*request.tree_path, client_timing::kClientTimeout, /*is_long_lived=*/true,
-                  check_interruption);
+  TreeClient tree(*request.tree_path, read_tree_file_without_nodes(*request.tree_path),
+                  /*dead_nodes=*/{}, client_timing::kClientTimeout, /*is_long_lived=*/true,
+                  check_interruption, TreeRelease::kSame);
   request.placement.excluded_hosts =
       set_host_aliases(request.placement.excluded_hosts, tree.get_description().launch_host);
   HostList hosts = list_tree_hosts(tree.get_description());

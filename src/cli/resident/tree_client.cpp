@@ -32,7 +32,8 @@ TreeClient::TreeClient(const std::string& tree_path, TreeFile tree, const IndexS
                                     net::NetworkOptions{.key = tree_.key, .is_listening = false});
                    return network_->get_transport(net::Service::kClient);
                  }),
-      connection_(scheduler_, transport_, tree_.root, tree_.nodes) {
+      connection_(scheduler_, transport_, tree_.root,
+                  [this] { return parse_nodes(tree_, tree_path_); }) {
   connection_.set_search_timeout(search_timeout);
   connection_.set_dead_nodes(dead_nodes);
   connection_.set_long_lived(is_long_lived);
@@ -67,9 +68,9 @@ void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callba
   if (failure->is_tree_gone) {
     // After a confirmed stop, a remaining lock is that of a replaced root or of a blocked write.
     for (const std::string& path : {tree_path_, tree_.original_path}) {
-      const bool is_locked =
-          !tree_.nodes.empty() && !os::wait_for_liveness_lock_release(
-                                      path, tree_.nodes.front().incarnation, kRootExitTimeout);
+      const bool is_locked = !parse_nodes(tree_, tree_path_).empty() &&
+                             !os::wait_for_liveness_lock_release(
+                                 path, tree_.nodes.front().incarnation, kRootExitTimeout);
       if (failure->is_stop_confirmed) break;
       if (!is_locked) continue;
       throw TreeLostError(

@@ -52,7 +52,8 @@ class TreeClient {
                       std::chrono::seconds search_timeout = client_timing::kClientTimeout,
                       bool is_long_lived = false, std::function<void()> check_interruption = {},
                       TreeRelease release = TreeRelease::kSame);
-  // For a tree whose file may be gone. It counts as ended without a refusal from dead_nodes.
+  // For a file that is already read, and may be gone. The tree counts as ended without a refusal
+  // from dead_nodes.
   TreeClient(const std::string& tree_path, TreeFile tree, const IndexSet& dead_nodes,
              std::chrono::seconds search_timeout, bool is_long_lived,
              std::function<void()> check_interruption, TreeRelease release);

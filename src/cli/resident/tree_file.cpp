@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <xxhash.h>
 
 #include <asio/ip/host_name.hpp>
 #include <charconv>
@@ -24,6 +25,14 @@ using Json = nlohmann::ordered_json;
 constexpr int kFormatVersion = 1;
 constexpr size_t kMaxFileSizeBytes = size_t{16} << 20;
 constexpr int kMaxNestingDepth = 16;
+// It cannot be part of a string, whose quotes are escaped.
+constexpr std::string_view kNodesKey = R"(,"nodes":)";
+
+// nodes_text is the file from kNodesKey on.
+std::string format_checksum_field(std::string_view nodes_text) {
+  return fmt::format(R"(,"nodes_checksum":"{:016x}")",
+                     XXH3_64bits(nodes_text.data(), nodes_text.size()));
+}
 
 template <typename Integer>
 Integer parse_hexadecimal(std::string_view text) {
@@ -84,6 +93,14 @@ Json parse_document(std::string_view content, std::vector<Json>& nodes) {
   });
 }
 
+TreeFile add_path_to_errors(const std::string& path, const std::function<TreeFile()>& read_tree) {
+  try {
+    return read_tree();
+  } catch (const std::runtime_error& error) {
+    throw UsageError("tree file {}: {}", path, error.what());
+  }
+}
+
 [[noreturn]] void throw_write_error(const std::string& path) {
   throw UsageError("cannot create the tree file {}: {}", path,
                    std::generic_category().message(errno));
@@ -128,15 +145,17 @@ std::string format_tree_file(const TreeFile& tree) {
   for (const NodeEntry& node : tree.nodes) nodes.push_back(format_entry(node));
   Json file{{"format_version", kFormatVersion},
             {"key", fmt::format("{:02x}", fmt::join(tree.key, ""))},
-            {"root", format_entry(tree.root)},
-            {"nodes", std::move(nodes)}};
+            {"root", format_entry(tree.root)}};
   if (const auto& scope = tree.loopback_scope) {
     file["loopback_scope"] = {{"host", scope->host},
                               {"boot_id", scope->boot_id},
                               {"network_namespace", scope->network_namespace}};
   }
   if (!tree.original_path.empty()) file["original_path"] = tree.original_path;
-  return file.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+  std::string text = file.dump(-1, ' ', false, Json::error_handler_t::replace);
+  text.pop_back();
+  const std::string nodes_text = fmt::format("{}{}}}\n", kNodesKey, nodes.dump());
+  return text + format_checksum_field(nodes_text) + nodes_text;
 }
 
 TreeFile parse_tree_file(std::string_view content) {
@@ -166,16 +185,36 @@ TreeFile parse_tree_file(std::string_view content) {
 }
 
 TreeFile read_tree_file(const std::string& path) {
-  try {
-    return parse_tree_file(os::read_private_file(path, kMaxFileSizeBytes));
-  } catch (const std::runtime_error& error) {
-    throw UsageError("tree file {}: {}", path, error.what());
+  TreeFile tree = read_tree_file_without_nodes(path);
+  parse_nodes(tree, path);
+  return tree;
+}
+
+TreeFile read_tree_file_without_nodes(const std::string& path) {
+  return add_path_to_errors(path, [&] {
+    std::string content = os::read_private_file(path, kMaxFileSizeBytes);
+    const std::string_view prefix = std::string_view(content).substr(0, content.find(kNodesKey));
+    if (!prefix.ends_with(format_checksum_field(std::string_view(content).substr(prefix.size())))) {
+      return parse_tree_file(content);
+    }
+    TreeFile tree = parse_tree_file(fmt::format("{}{}[]}}", prefix, kNodesKey));
+    tree.unparsed_content = std::move(content);
+    return tree;
+  });
+}
+
+const std::vector<NodeEntry>& parse_nodes(TreeFile& tree, const std::string& path) {
+  if (!tree.unparsed_content.empty()) {
+    tree.nodes =
+        add_path_to_errors(path, [&] { return parse_tree_file(tree.unparsed_content); }).nodes;
+    tree.unparsed_content.clear();
   }
+  return tree.nodes;
 }
 
 bool holds_tree(const std::string& path, uint64_t first_root_incarnation) {
   try {
-    return read_tree_file(path).root.incarnation == first_root_incarnation;
+    return read_tree_file_without_nodes(path).root.incarnation == first_root_incarnation;
   } catch (const UsageError&) {
     return false;
   }

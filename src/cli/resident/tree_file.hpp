@@ -27,7 +27,8 @@ struct TreeFile {
   NodeEntry root;  // the first root; any node knows the current one
   std::vector<NodeEntry> nodes;
   std::optional<LoopbackScope> loopback_scope;  // if the tree has only loopback addresses
-  std::string original_path;  // absolute, where `banyan start` created the file; may be empty
+  std::string original_path;     // absolute, where `banyan start` created the file; may be empty
+  std::string unparsed_content;  // not empty: the whole file, and `nodes` is empty
 };
 
 std::string format_tree_file(const TreeFile& tree);
@@ -43,6 +44,10 @@ bool holds_tree(const std::string& path, uint64_t first_root_incarnation);
 // All of these throw UsageError.
 TreeFile parse_tree_file(std::string_view content);
 TreeFile read_tree_file(const std::string& path);
+// Leaves the nodes to parse_nodes if they are as `start` has written them. They take most of a
+// short command's time on a large tree, and are needed only if the first root does not answer.
+TreeFile read_tree_file_without_nodes(const std::string& path);
+const std::vector<NodeEntry>& parse_nodes(TreeFile& tree, const std::string& path);
 // Checks that create_tree_file can succeed, with is_replaced once the file is removed.
 void check_tree_file_path(const std::string& path, bool is_replaced = false);
 // Checks that `pattern`, as in JobSpec.stdout_path, names neither the tree file nor its event log.

@@ -200,10 +200,16 @@ void ClientService::greet_client(LinkId link, const wire::ClientHelloT& hello) {
   clients_.at(link).has_other_version = has_other_version;
   clients_.at(link).knows_stable_protocol = hello.knows_stable_protocol;
   const View& view = root_.control_tree.mesh.get_view();
-  description_.term = view.get_term();
-  description_.dead_nodes = view.dead_nodes.to_wire();
-  description_.drained_nodes = queue_.get_drained_nodes().to_wire();
-  send_frame(link, make_frame(description_));
+  // Encoding the hosts of a large tree takes longer than the rest of a short job.
+  if (!description_frame_ || description_epoch_ != view.epoch ||
+      IndexSet::from_wire(description_.drained_nodes) != queue_.get_drained_nodes()) {
+    description_.term = view.get_term();
+    description_.dead_nodes = view.dead_nodes.to_wire();
+    description_.drained_nodes = queue_.get_drained_nodes().to_wire();
+    description_frame_ = make_frame(description_);
+    description_epoch_ = view.epoch;
+  }
+  send_frame(link, *description_frame_);
 }
 
 void ClientService::confirm_requests(LinkId link, const wire::CommitRequestT& request) {

@@ -150,6 +150,8 @@ class ClientService : private LinkHandler {
   JobQueue& queue_;
   Ports ports_;
   wire::TreeDescriptionT description_;
+  std::optional<Frame> description_frame_;
+  uint64_t description_epoch_ = 0;  // of the view that description_frame_ has
   Dispatcher<LinkId> requests_;
   std::map<LinkId, Client> clients_;
   std::map<SubmissionId, Session> sessions_;

@@ -29,13 +29,24 @@ constexpr std::chrono::seconds kDaemonExitTimeout{10};
 
 RootConnection::RootConnection(Scheduler& scheduler, Transport& transport, NodeEntry first_root,
                                std::vector<NodeEntry> nodes)
+    : RootConnection(scheduler, transport, std::move(first_root), nullptr) {
+  nodes_ = std::move(nodes);
+}
+
+RootConnection::RootConnection(Scheduler& scheduler, Transport& transport, NodeEntry first_root,
+                               std::function<std::vector<NodeEntry>()> load_nodes)
     : transport_(transport),
       last_root_(std::move(first_root)),
-      nodes_(std::move(nodes)),
+      load_nodes_(std::move(load_nodes)),
       watch_timer_(scheduler),
       poll_timer_(scheduler),
       search_timer_(scheduler) {
   transport_.set_handler(this);
+}
+
+const std::vector<NodeEntry>& RootConnection::get_nodes() {
+  if (load_nodes_) nodes_ = std::exchange(load_nodes_, nullptr)();
+  return nodes_;
 }
 
 void RootConnection::connect_to_root() {
@@ -129,7 +140,7 @@ void RootConnection::on_link_closed(LinkId link, CloseReason reason, const std::
   const bool may_root_answer = !candidate_roots_.empty() && !is_last_root_relayed_;
   // A dead node may stay silent, and can no longer be elected.
   const IndexSet ended_nodes = refusing_nodes_ | IndexSet::from_wire(description_.dead_nodes);
-  if (!may_root_answer && ended_nodes.size() == nodes_.size()) {
+  if (!may_root_answer && ended_nodes.size() == get_nodes().size()) {
     fail_search(/*is_tree_gone=*/true);
   }
 }
@@ -214,7 +225,7 @@ void RootConnection::end_search() {
 void RootConnection::fail_search(bool is_tree_gone) {
   close_links();
   const bool is_partly_gone = !named_root_ && (is_last_root_gone_ || !refusing_nodes_.empty());
-  const IndexSet nodes({0, static_cast<uint32_t>(nodes_.size())});
+  const IndexSet nodes({0, static_cast<uint32_t>(get_nodes().size())});
   callbacks_.on_failed({is_tree_gone, is_partly_gone, last_failure_, is_tree_stopping_,
                         nodes - refusing_nodes_ - IndexSet::from_wire(description_.dead_nodes)});
 }
@@ -238,7 +249,7 @@ void RootConnection::dial_root(const NodeEntry& root, bool is_repeated) {
 }
 
 void RootConnection::query_nodes(size_t node_count) {
-  const uint32_t stride = get_ring_stride(static_cast<uint32_t>(nodes_.size()));
+  const uint32_t stride = get_ring_stride(static_cast<uint32_t>(get_nodes().size()));
   for (size_t step = 0; step < nodes_.size() && node_count > 0; ++step) {
     const NodeIndex node = std::exchange(next_node_, (next_node_ + stride) % nodes_.size());
     if (refusing_nodes_.contains(node) ||

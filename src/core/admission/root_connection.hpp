@@ -39,6 +39,9 @@ class RootConnection : private LinkHandler {
   // `nodes` are asked for the root if first_root does not answer at once.
   RootConnection(Scheduler& scheduler, Transport& transport, NodeEntry first_root,
                  std::vector<NodeEntry> nodes);
+  // load_nodes runs when they are first needed.
+  RootConnection(Scheduler& scheduler, Transport& transport, NodeEntry first_root,
+                 std::function<std::vector<NodeEntry>()> load_nodes);
 
   void set_callbacks(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
   void set_search_timeout(Duration timeout) { search_timeout_ = timeout; }
@@ -80,9 +83,11 @@ class RootConnection : private LinkHandler {
   void check_direct_path();
   void dial_root(const NodeEntry& root, bool is_repeated);
   void query_nodes(size_t node_count);
+  const std::vector<NodeEntry>& get_nodes();
 
   Transport& transport_;
   NodeEntry last_root_;
+  std::function<std::vector<NodeEntry>()> load_nodes_;  // until get_nodes has run
   std::vector<NodeEntry> nodes_;
   Callbacks callbacks_;
   Duration search_timeout_ = client_timing::kClientTimeout;

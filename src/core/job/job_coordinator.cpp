@@ -76,6 +76,10 @@ void JobCoordinator::add_vote_handlers() {
                                             : IndexSet::from_wire(run->failures.get_cause().nodes));
     }
   });
+  votes.add_handler<wire::SyncPointReached>(
+      [this](const VoteKey& key, const wire::SyncPointReached&) {
+        if (Run* run = find_run(key.job_id)) run->sync_points.handle_result(key);
+      });
   votes.add_handler<wire::FailureAcknowledged>(
       [this](const VoteKey& key, const wire::FailureAcknowledged&) {
         if (Run* run = find_run(key.job_id)) run->failures.acknowledge_failure();
@@ -91,13 +95,18 @@ void JobCoordinator::add_vote_handlers() {
 
 void JobCoordinator::start_ranks(JobId job_id, TimePoint prepared_time) {
   Run* run = find_run(job_id);
-  if (run == nullptr || run->phase != Phase::kPreparing || !run->failures.empty()) return;
+  if (run == nullptr || !run->awaits_prepared_vote() || !run->failures.empty()) return;
   run->phase = Phase::kStarting;
   run->preparation_time = prepared_time - run->creation_time;
-  run->failures.set_prepared_time(prepared_time);
+  run->failures.set_sync_point(/*id=*/0, prepared_time);
   save_record(*run);
-  announce_frame(*run, make_frame(wire::StartJobT{.job_id = job_id}));
-  ports_.on_job_prepared();
+  // Either all nodes of a job start or none, which needs no agreement if it has only one.
+  const IndexSet& nodes = run->job.map.get_all_nodes();
+  tree_.announcer.announce_frame(
+      nodes, make_frame(wire::StartJobT{.job_id = job_id}),
+      nodes.size() == 1 ? Durability::kDurableWithNextCommit : Durability::kDurableInGroupCommit);
+  run->sync_points.start_series(run->preparation_time);
+  if (!std::exchange(has_prepared_job_, true)) ports_.on_job_prepared();
   report_phase(job_id, wire::Phase::Prepared);
 }
 
@@ -205,6 +214,8 @@ wire::FailureTime JobCoordinator::make_failure_time(TimePoint time) const {
 void JobCoordinator::submit_job(wire::JobSpecT spec, Duration launch_timeout) {
   const IndexSet nodes = JobMap::from_blocks(spec.map).value_or(JobMap{}).get_all_nodes();
   spec.host_names = encode_host_list(get_host_names(nodes & tree_.mesh.get_all_nodes()));
+  // Only the nodes need it.
+  std::vector<std::string> environment = std::exchange(spec.environment, {});
   const Job* job = job_table_.add_job(spec);
   if (job == nullptr) {
     ports_.send_to_launcher(
@@ -215,15 +226,15 @@ void JobCoordinator::submit_job(wire::JobSpecT spec, Duration launch_timeout) {
   }
   Run& run = add_run(*job, launch_timeout, /*age=*/{});
   save_record(run);
-  announce_spec(run, job->spec);
+  spec.environment = std::move(environment);
+  spec.shared_rank_count = job->spec.shared_rank_count;
+  announce_spec(run, spec);
   handle_lost_nodes(run, tree_.mesh.get_view().dead_nodes);
 }
 
 JobCoordinator::Run& JobCoordinator::add_run(const Job& job, Duration launch_timeout,
                                              Duration age) {
-  Run& run =
-      runs_.try_emplace(job.id, job, tree_.mesh.get_scheduler(), tree_.mesh.get_view().get_term())
-          .first->second;
+  Run& run = runs_.try_emplace(job.id, job, tree_, tree_.mesh.get_scheduler()).first->second;
   run.creation_time = tree_.mesh.get_scheduler().get_time() - age;
   run.launch_timeout = launch_timeout;
   if (tree_.mesh.get_node_table().is_resident()) run.baseline = ports_.get_statistics();
@@ -342,7 +353,7 @@ void JobCoordinator::confirm_exit(NodeIndex node) {
 // No rank runs, and the node that has refused the job will not vote on its end.
 void JobCoordinator::handle_refusal(NodeIndex origin, const wire::JobRefusedT& refusal) {
   Run* run = find_run(refusal.job_id);
-  if (run == nullptr || (run->phase != Phase::kPreparing && run->phase != Phase::kEnding)) return;
+  if (run == nullptr || (!run->awaits_prepared_vote() && run->phase != Phase::kEnding)) return;
   if (run->failures.empty()) run->result.node_job_capacity = refusal.max_load;
   add_node_failure(*run, origin,
                    {.kind = wire::FailureKind::NodeError,
@@ -440,7 +451,6 @@ void JobCoordinator::finish_job(Run& run) {
   if (run.is_finish_deferred) return;
   send_warnings(run);
   run.phase = Phase::kFinished;
-  save_record(run);
   wire::JobFinishedT result = make_result(run);
   result.root = subtract_baseline(ports_.get_statistics(), run.baseline);
   result.node_count = run.job.map.get_all_nodes().size();
@@ -448,7 +458,9 @@ void JobCoordinator::finish_job(Run& run) {
   wire::JobDrainedT total{.totals = result.totals};
   merge_drained_votes(total, {.totals = result.root});
   result.totals = total.totals;
-  announce_frame(run, make_frame(wire::RemoveJobT{.job_id = result.job_id}));
+  tree_.announcer.announce_frame(run.job.map.get_all_nodes(),
+                                 make_frame(wire::RemoveJobT{.job_id = result.job_id}),
+                                 Durability::kDurableInGroupCommit);
   runs_.erase(result.job_id);
   job_table_.remove_job(result.job_id);
   tree_.reducer.retire_job(result.job_id);

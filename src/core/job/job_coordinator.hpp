@@ -10,6 +10,7 @@
 #include "core/job/job_protocol.hpp"
 #include "core/job/job_table.hpp"
 #include "core/job/job_warnings.hpp"
+#include "core/job/sync_points.hpp"
 #include "wire/job_record_generated.h"
 
 namespace banyan {
@@ -28,7 +29,7 @@ class JobCoordinator {
     std::function<std::string(NodeIndex)> get_host_name;
     // Nodes that failure detection currently cannot reach.
     std::function<IndexSet()> get_suspects;
-    // Every node of a job has voted.
+    // For the first time, every node of a job has voted.
     std::function<void()> on_job_prepared;
     StatisticsSource get_statistics;
     // The suspects, without nodes whose first answer is not yet due.
@@ -102,9 +103,10 @@ class JobCoordinator {
   enum class Phase : uint8_t { kPreparing, kStarting, kRunning, kEnding, kFinished };
 
   struct Run {
-    Run(const Job& job, Scheduler& scheduler, uint64_t term)
+    Run(const Job& job, ControlTree& tree, Scheduler& scheduler)
         : job(job),
-          failures(term),
+          failures(tree.mesh.get_view().get_term()),
+          sync_points(tree, job, failures),
           warnings(JobWarnings::kMaxLineCount +
                    (job.spec.reports_cpu_masks ? job.map.get_all_nodes().size() : 0)),
           deadline_timer(scheduler),
@@ -116,10 +118,16 @@ class JobCoordinator {
           warning_timer(scheduler),
           slow_end_timer(scheduler) {}
 
+    // A new root cannot tell whether a job on one node has started (job_recovery.cpp).
+    bool awaits_prepared_vote() const {
+      return phase == Phase::kPreparing || (phase == Phase::kStarting && !preparation_time);
+    }
+
     const Job& job;
     Phase phase = Phase::kPreparing;
     wire::JobFinishedT result;  // without what follows from `failures` and `warnings`
     JobFailures failures;
+    SyncPointSeries sync_points;
     JobWarnings warnings;
     IndexSet failed_ranks;              // dead ranks, without those that EndJob killed
     IndexSet finished_ranks;            // exited without dying
@@ -198,6 +206,7 @@ class JobCoordinator {
   std::map<JobId, Run> runs_;
   IndexSet exited_nodes_;  // as in confirm_exit
   bool is_output_paused_ = false;
+  bool has_prepared_job_ = false;
 };
 
 }  // namespace banyan

@@ -10,12 +10,6 @@ namespace {
 
 using Kind = wire::FailureKind;
 
-// Below this lead of a FailureAge over another failure, the order of arrival is the better
-// evidence.
-constexpr std::chrono::milliseconds kMinAgeLead{25};
-// Allows for two hosts' clock rates that differ by 1,000 ppm.
-constexpr int kClockDriftDivisor = 1000;
-
 // Arithmetic on the result cannot overflow.
 Duration to_bounded_duration(uint64_t duration_us) {
   return Duration(std::min<uint64_t>(duration_us, Duration::max().count() / 4));
@@ -71,10 +65,11 @@ wire::FailureRecordT JobFailures::make_record() const {
   return record;
 }
 
-uint64_t JobFailures::get_min_offset_us(TimePoint time) const {
-  if (!prepared_time_ || time <= *prepared_time_) return 0;
-  const Duration offset = time - *prepared_time_;
-  return (offset - offset / kClockDriftDivisor).count();
+void JobFailures::set_min_offset(wire::FailureT& failure, TimePoint time) const {
+  if (!sync_point_time_) return;
+  const Duration offset = time - *sync_point_time_;
+  failure.sync_point_id = sync_point_id_;
+  failure.min_offset_us = (offset - std::chrono::abs(offset) / kClockDriftDivisor).count();
 }
 
 bool JobFailures::merge_failure(const wire::FailureT& failure, TimePoint time) {
@@ -86,7 +81,7 @@ bool JobFailures::merge_failure(const wire::FailureT& failure, TimePoint time) {
 }
 
 void JobFailures::add_root_failure(wire::FailureT failure, TimePoint time) {
-  failure.min_offset_us = get_min_offset_us(time - kMinAgeLead);
+  set_min_offset(failure, time - kMinAgeLead);
   merge_failure(failure, time);
 }
 
@@ -113,10 +108,14 @@ void JobFailures::add_failure_age(NodeIndex origin, const wire::FailureT& failur
   first_time_ = std::min(first_time_, time);
   merge_failure(failure, time + kMinAgeLead);
   if (!inherited_cause_) return;
-  if (const auto offset_us = report.failure_offset_us;
-      offset_us && *offset_us < inherited_cause_->min_offset_us) {
-    discard_inherited_cause(to_bounded_duration(inherited_cause_->min_offset_us - *offset_us));
-    return;
+  for (const wire::SyncPointOffset& offset : report.failure_offsets) {
+    const auto min_offset_us = inherited_cause_->min_offset_us;
+    if (min_offset_us && offset.sync_point_id() == inherited_cause_->sync_point_id &&
+        offset.offset_us() < *min_offset_us) {
+      discard_inherited_cause(to_bounded_duration(static_cast<uint64_t>(*min_offset_us) -
+                                                  static_cast<uint64_t>(offset.offset_us())));
+      return;
+    }
   }
   // The node has measured `age` after its repeated report was handled.
   if (const auto repeat = repeat_times_.find(origin);
@@ -142,7 +141,7 @@ void JobFailures::add_loss(wire::FailureT failure, TimePoint now,
   check_invariant((nodes & lost_nodes_).empty(), "a job loses each node once");
   lost_nodes_ |= nodes;
   first_time_ = std::min(first_time_, now);
-  if (last_answer_time) failure.min_offset_us = get_min_offset_us(*last_answer_time);
+  if (last_answer_time) set_min_offset(failure, *last_answer_time);
   // A node's own report of a failure acknowledges the first one too.
   const bool has_acknowledged = is_acknowledged_ || reporting_nodes_.contains(nodes);
   const TimePoint cutoff_time = std::max(last_answer_time, silence_time).value_or(TimePoint::min());

@@ -7,7 +7,7 @@
 //      connection closes. It yields to a crash unless the node is known to have outlived it, and to
 //      a silent node that is known not to have.
 //   3. The cause that an earlier root has recorded yields only to a failure that is proven earlier.
-//      No two hosts' clocks are compared.
+//      No two hosts' clocks are compared, only the times since a sync point (sync_points.hpp).
 #pragma once
 
 #include <functional>
@@ -24,6 +24,12 @@
 
 namespace banyan {
 
+// Below this lead of a FailureAge over another failure, the order of arrival is the better
+// evidence.
+inline constexpr std::chrono::milliseconds kMinAgeLead{25};
+// Allows for two hosts' clock rates that differ by 1,000 ppm.
+inline constexpr int kClockDriftDivisor = 1000;
+
 using NodeDescriber = std::function<std::string(const IndexSet& nodes)>;
 
 // All times are on this root's clock.
@@ -34,8 +40,11 @@ class JobFailures {
   void restore_record(const wire::FailureRecordT& record);
   wire::FailureRecordT make_record() const;
 
-  // `time` is not before the completion of the JobPrepared vote, under whichever root.
-  void set_prepared_time(TimePoint time) { prepared_time_ = time; }
+  // `time` is not before the completion of the sync point's vote, under whichever root.
+  void set_sync_point(uint64_t id, TimePoint time) {
+    sync_point_id_ = id;
+    sync_point_time_ = time;
+  }
   // A failure that the root itself observes at `time`.
   void add_root_failure(wire::FailureT failure, TimePoint time);
   // `report_time` is not before the failure. Returns whether make_record may have changed.
@@ -76,11 +85,12 @@ class JobFailures {
   // Returns whether it is the earliest so far.
   bool merge_failure(const wire::FailureT& failure, TimePoint time);
   const wire::FailureT& select_cause() const;
-  uint64_t get_min_offset_us(TimePoint time) const;
+  void set_min_offset(wire::FailureT& failure, TimePoint time) const;
   void discard_inherited_cause(Duration lead);
 
   uint64_t term_;
-  std::optional<TimePoint> prepared_time_;
+  uint64_t sync_point_id_ = 0;
+  std::optional<TimePoint> sync_point_time_;
   std::optional<TimedFailure> earliest_;  // neither a loss nor the time limit
   std::optional<TimedFailure> time_limit_;
   std::vector<Loss> losses_;  // in the order of their declaration

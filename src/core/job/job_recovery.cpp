@@ -3,6 +3,9 @@
 // The root saves a job's record before it announces what follows from a change. A new root repeats
 // the announcement of the recorded phase, which nodes that have handled it ignore. Deaths are not
 // recorded: nodes report theirs again, and the view names the rest.
+//
+// The StartJob of a job on one node does not wait for its commit. So a new root takes such a job as
+// starting, and the node's vote tells it whether that still needs a StartJob.
 #include <fmt/format.h>
 
 #include <csignal>
@@ -44,7 +47,6 @@ void JobCoordinator::save_record(Run& run) {
   tree_.records.set_record(get_record_key(run.job.id), make_frame(record));
   if (tree_.records.find_record(get_spec_key(run.job.id)) != nullptr) return;
   wire::JobSpecT spec = run.job.spec;
-  spec.environment.clear();
   spec.host_names.clear();
   tree_.records.set_record(get_spec_key(run.job.id), make_frame(spec));
   // No node may have a job that a new root would not know of.
@@ -93,7 +95,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   run.warnings.restore_record(*record.warnings);
   if (record.preparation_time_us) {
     run.preparation_time = Duration(*record.preparation_time_us);
-    run.failures.set_prepared_time(run.creation_time + *run.preparation_time);
+    run.failures.set_sync_point(/*id=*/0, run.creation_time + *run.preparation_time);
   }
   if (record.is_end_requested) limit_core_dumps(run);
   const auto repeat_spec = [&] {
@@ -105,14 +107,21 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   switch (Phase{record.phase}) {
     case Phase::kPreparing:
       repeat_spec();
-      if (!run.failures.empty()) end_job(run, SIGTERM);
+      if (!run.failures.empty()) {
+        end_job(run, SIGTERM);
+      } else if (job->map.get_all_nodes().size() == 1) {
+        run.phase = Phase::kStarting;
+      }
       break;
-    case Phase::kFinished:
-      finish_job(run);
-      return;
+    case Phase::kFinished:  // its record is erased in the same task
+      break;
     case Phase::kStarting:
       run.phase = Phase::kStarting;
-      announce_frame(run, make_frame(wire::StartJobT{.job_id = job->id}));
+      if (run.awaits_prepared_vote()) {
+        repeat_spec();
+      } else {
+        announce_frame(run, make_frame(wire::StartJobT{.job_id = job->id}));
+      }
       break;
     case Phase::kRunning:
       run.phase = Phase::kRunning;
@@ -123,6 +132,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
       end_job(run, record.end_signal_number);
       break;
   }
+  if (run.phase != Phase::kPreparing) run.sync_points.start_series(/*error=*/std::nullopt);
   handle_lost_nodes(run, tree_.mesh.get_view().dead_nodes);
 }
 

@@ -157,6 +157,9 @@ void JobRunner::start_job(Run& run, const wire::StartJobT& /*announcement*/) {
     end_span(run, "start ranks");
     finish_launch_step(run, error, make_frame(wire::JobStartedT{}));
   });
+  for (const int signal_number : std::exchange(run.early_signal_numbers, {})) {
+    host_->signal_ranks(run.job.id, signal_number);
+  }
 }
 
 void JobRunner::finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote) {
@@ -171,7 +174,11 @@ void JobRunner::finish_launch_step(Run& run, const std::optional<LaunchError>& e
 void JobRunner::signal_job(Run& run, const wire::SignalJobT& announcement) {
   const uint64_t request_id = announcement.request_id;
   if (request_id != 0 && !run.signal_request_ids.insert(request_id).second) return;
-  if (run.phase >= Phase::kStarting) host_->signal_ranks(run.job.id, announcement.signal_number);
+  if (run.phase >= Phase::kStarting) {
+    host_->signal_ranks(run.job.id, announcement.signal_number);
+  } else {
+    run.early_signal_numbers.push_back(announcement.signal_number);
+  }
 }
 
 void JobRunner::report_slow_launch(Run& run, const wire::LaunchTimedOutT& /*announcement*/) {
@@ -354,9 +361,7 @@ void JobRunner::report_event(Run& run, const Frame& event) {
 void JobRunner::set_first_failure_time(Run& run, TimePoint time) {
   if (run.first_failure_time) return;
   run.first_failure_time = time;
-  if (run.prepared_time && !run.end_signal_number) {
-    run.failure_offset_us = (time - *run.prepared_time).count();
-  }
+  run.has_failed_before_end = !run.end_signal_number;
 }
 
 void JobRunner::report_failure_age(Run& run) {
@@ -372,7 +377,10 @@ void JobRunner::report_failure_age(Run& run) {
   wire::FailureAgeT report;
   report.job_id = run.job.id;
   report.age_us = age.count();
-  report.failure_offset_us = run.failure_offset_us;
+  if (run.prepared_time && run.has_failed_before_end) {
+    report.failure_offsets = sync_points_.get_offsets(run.job.id, *run.first_failure_time);
+    report.failure_offsets.emplace_back(0, (*run.first_failure_time - *run.prepared_time).count());
+  }
   report.term = tree_.mesh.get_view().get_term();
   if (auto failure = unpack_header<wire::RanksFailedT>(run.reported_events.front())) {
     report.failure = std::make_unique<wire::RanksFailedT>(std::move(*failure));

@@ -9,6 +9,7 @@
 #include "core/job/rank_host.hpp"
 #include "core/job/rank_sessions.hpp"
 #include "core/job/stdio_relay.hpp"
+#include "core/job/sync_points.hpp"
 
 namespace banyan {
 
@@ -88,7 +89,7 @@ class JobRunner : public RankEvents {
     std::optional<TimePoint> prepared_time;  // not after the JobPrepared vote
     // Of the first of reported_events. The sequence is 0 once it is acknowledged.
     std::optional<TimePoint> first_failure_time;
-    std::optional<uint64_t> failure_offset_us;  // as in FailureAge
+    bool has_failed_before_end = false;
     uint64_t first_failure_sequence = 0;
     // Of this node's AbortPending.
     TimePoint pending_abort_time;
@@ -97,6 +98,7 @@ class JobRunner : public RankEvents {
     uint64_t last_output_sequence = 0;
     uint64_t last_finish_sequence = 0;
     std::set<uint64_t> signal_request_ids;
+    std::vector<int> early_signal_numbers;  // from a new root that has not yet sent StartJob
     std::optional<int> end_signal_number;
     TimePoint span_start_time;
     wire::Statistics baseline;  // of a resident tree: the daemon's counters before the job
@@ -153,6 +155,7 @@ class JobRunner : public RankEvents {
   std::function<void()> start_handler_;
   CapacityCheck check_capacity_;
   StdioRelay stdio_relay_;
+  SyncPointTimes sync_points_{tree_, job_table_};
   std::map<JobId, Run> runs_;
   size_t output_window_bytes_;
   bool is_output_paused_ = false;

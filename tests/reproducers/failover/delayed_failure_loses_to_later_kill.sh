@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: across a failover, the job's preparation time is an error in the order of two causes.
 # Node 7 pauses for 2 s while the job is prepared. Later, rank 2 exits with 3 while an ancestor of its daemon pauses, and `banyan kill`
 # follows after 1 s. The root crashes before the pause ends. The job's status must be 3. CONTROL=1 does not delay the preparation.
 source "$(dirname "$0")/../support/first_cause.sh"

@@ -38,6 +38,7 @@ class TestNode : public RankHost {
     prepare_job(job, std::move(completion));
   }
   void signal_ranks(JobId /*job_id*/, int signal_number) override {
+    if (signal_number == SIGUSR1 && is_running) ++user_signal_count;
     if (signal_number == SIGTERM) exit_rank({.signal_number = SIGTERM});
   }
   void poll_ranks(JobId /*job_id*/, const IndexSet& /*ranks*/) override {
@@ -57,6 +58,7 @@ class TestNode : public RankHost {
   ControlTree tree;
   JobRunner runner;
   int start_count = 0;
+  int user_signal_count = 0;
   bool is_running = false;
   bool has_unhandled_exit = false;
 };
@@ -444,6 +446,129 @@ TEST_P(JobProtocolTest, LaunchTimeoutNamesTheSlowHostAndStartsNoRank) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, JobProtocolTest, testing::Range(0U, 20U));
+
+class JobFailoverTest : public testing::TestWithParam<uint32_t> {
+ public:
+  static constexpr NodeIndex kFailingNode = 2;  // below node 0
+
+  struct TestRoot {
+    TestRoot(Mesh& mesh, std::optional<int>& exit_status)
+        : tree(mesh),
+          coordinator(tree, job_table,
+                      {.send_to_launcher =
+                           [&exit_status](JobId, const Frame& frame) {
+                             const auto* result = get_header<wire::JobFinished>(frame);
+                             if (result != nullptr) exit_status = result->exit_status();
+                           },
+                       .get_host_name = [](NodeIndex) { return "host"; },
+                       .get_suspects = [] { return IndexSet(); },
+                       .on_job_prepared = [] {},
+                       .get_statistics = [] { return wire::Statistics(); }}) {}
+
+    JobTable job_table{kRootNode};
+    ControlTree tree;
+    JobCoordinator coordinator;
+  };
+
+  JobFailoverTest() {
+    roots.emplace_back(cluster.get_mesh(kRootNode), exit_status);
+    for (NodeIndex node = 0; node < kNodeCount; ++node) {
+      nodes.emplace_back(cluster.get_mesh(node), 1ms);
+    }
+  }
+
+  JobCoordinator& get_coordinator() { return roots.back().coordinator; }
+  void run_for(Duration duration) { cluster.get_scheduler().run_for(duration); }
+
+  void submit_job(IndexRange job_nodes) {
+    wire::JobSpecT spec;
+    spec.job_id = kJobId;
+    spec.map.emplace_back(job_nodes.first, job_nodes.size(), 1);
+    get_coordinator().submit_job(spec, 5s);
+  }
+
+  void replace_root(std::function<void()> on_recovered = [] {}) {
+    TestRoot& root = roots.emplace_back(cluster.replace_root(), exit_status);
+    root.tree.recover_state([&root] { root.coordinator.restore_jobs(); }, std::move(on_recovered));
+    cluster.publish_successor();
+  }
+
+  // A kill is committed while the report of kFailingNode waits, and the root is then replaced.
+  // failure_lead is negative if the rank fails after the kill.
+  std::optional<int> order_failure_and_kill(Duration failure_lead) {
+    cluster.pause_node(0, 2s);
+    auto& scheduler = cluster.get_scheduler();
+    scheduler.schedule_task(500ms - failure_lead,
+                            [this] { nodes[kFailingNode].exit_rank({.exit_code = 3}); });
+    scheduler.schedule_task(500ms, [this] {
+      get_coordinator().abort_job({.job_id = kJobId, .exit_status = 143, .reason = "killed"});
+    });
+    run_for(1500ms);
+    replace_root();
+    run_for(3s);
+    return exit_status;
+  }
+
+  test::SimulatedMeshCluster cluster{
+      {.node_count = kNodeCount, .seed = GetParam(), .is_resident = true}};
+  std::deque<TestNode> nodes;
+  std::optional<int> exit_status;
+  std::deque<TestRoot> roots;
+};
+
+TEST_P(JobFailoverTest, DelayedFailurePrecedesAKillAfterASlowPreparation) {
+  nodes.back().step_delay = 2s;
+  submit_job({0, kNodeCount});
+  run_for(4100ms);
+  EXPECT_EQ(order_failure_and_kill(100ms), 3);
+}
+
+TEST_P(JobFailoverTest, DelayedFailurePrecedesAKillAfterALongRun) {
+  submit_job({0, kNodeCount});
+  run_for(1000s + 1s * GetParam());
+  if (GetParam() % 2 == 1) replace_root();
+  run_for(1s);
+  EXPECT_EQ(order_failure_and_kill(100ms), 3);
+}
+
+TEST_P(JobFailoverTest, KillPrecedesALaterFailureWhicheverSyncPointIsSlow) {
+  nodes.back().step_delay = 500ms;
+  submit_job({0, kNodeCount});
+  run_for(490ms + 5ms * GetParam());
+  cluster.pause_node(GetParam() % 2 == 0 ? kFailingNode : 0, 2s);
+  run_for(2600ms);
+  EXPECT_EQ(order_failure_and_kill(-1ms), 143);
+}
+
+TEST_P(JobFailoverTest, JobOnOneNodeStartsWithoutASecondCommit) {
+  nodes[0].step_delay = 50ms;
+  submit_job({0, 1});
+  run_for(40ms);
+  for (NodeIndex node = 1; node < kNodeCount; ++node) cluster.pause_node(node, 1s);
+  run_for(100ms);
+  EXPECT_EQ(nodes[0].start_count, 1);
+}
+
+// The first root is lost before or after its StartJob, and for odd seeds the second one early too.
+TEST_P(JobFailoverTest, JobOnOneNodeStartsOnceAndGetsASignalOnce) {
+  TestNode& node = nodes[kFailingNode];
+  node.step_delay = 50ms * (1 + GetParam() / 2 % 3);
+  submit_job({kFailingNode, kFailingNode + 1});
+  run_for(45ms + 2ms * GetParam());
+  bool is_signal_committed = false;
+  replace_root([&] {
+    get_coordinator().signal_job({.job_id = kJobId, .signal_number = SIGUSR1, .request_id = 1});
+    roots.back().tree.announcer.run_after_commit([&] { is_signal_committed = true; });
+  });
+  while (!is_signal_committed) run_for(100us);
+  if (GetParam() % 2 == 1) replace_root();
+  run_for(1s);
+  EXPECT_TRUE(get_coordinator().is_running(kJobId));
+  EXPECT_EQ(node.start_count, 1);
+  EXPECT_EQ(node.user_signal_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, JobFailoverTest, testing::Range(0U, 20U));
 
 constexpr uint32_t kRanksPerFullNode = 64;
 constexpr Duration kFailureSpread = 1s;

@@ -98,6 +98,8 @@ void Connection::start_client(const tcp::endpoint& remote_endpoint) {
     return;
   }
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Until the link is established, each acknowledgement shares the packet of the next flight.
+  set_option(socket_, IPPROTO_TCP, TCP_QUICKACK, 0);
   const bool must_not_stall =
       !context_->detects_write_stalls && !remote_endpoint.address().is_loopback();
   if (must_not_stall ||
@@ -207,6 +209,7 @@ void Connection::advance_handshake(ByteSpan& input) {
     failure_timer_.cancel();
     set_keepalive(context_->probes_idle_links);
     if (!writer_.get_unsent_bytes().empty()) schedule_write();  // together with the first frames
+    asio::post(context_->io_context, bind_handler(&Connection::enable_quick_acknowledgements));
     observer_->on_established(*this);
     return;
   }
@@ -362,6 +365,11 @@ void Connection::check_progress() {
   if (sample.has_outstanding_data || state_ != State::kEstablished) {
     watch_progress(stall_detector_.get_sample_interval());
   }
+}
+
+// A delayed one could stall a burst of small frames, because the first window is ten packets.
+void Connection::enable_quick_acknowledgements() {
+  set_option(socket_, IPPROTO_TCP, TCP_QUICKACK, 1);
 }
 
 void Connection::set_keepalive(bool is_enabled) {

@@ -84,6 +84,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void watch_progress(Duration delay);
   void check_progress();
   void record_write_stall();
+  void enable_quick_acknowledgements();
   void set_keepalive(bool is_enabled);
   void schedule_failure(Duration delay, CloseReason reason, std::string detail);
   void report_failure(CloseReason reason, const std::string& detail);

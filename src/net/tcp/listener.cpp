@@ -66,6 +66,9 @@ asio::error_code Listener::open_acceptors(const std::vector<Address>& addresses,
     acceptor.bind(endpoint, error);
     if (!error) acceptor.listen(tcp::acceptor::max_listen_connections, error);
     if (error) return error;
+    // As in Connection::start_client. listen resets the option, and accepted sockets inherit it.
+    constexpr int kDisabled = 0;
+    setsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &kDisabled, sizeof kDisabled);
     port = acceptor.local_endpoint().port();
   }
   return {};

@@ -1,6 +1,7 @@
 #include "core/stream/holder_ring.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <unordered_map>
 
 namespace banyan {
@@ -11,10 +12,15 @@ constexpr uint32_t kStrictProbeCount = 256;
 
 }  // namespace
 
-HolderRing::HolderRing(const NodeTable& table, const IndexSet& nodes)
-    : nodes_(nodes.to_vector()),
-      positions_(nodes_.back() + 1),
-      machine_indexes_(positions_.size()) {
+HolderRing::HolderRing(const NodeTable& table, const IndexSet& nodes) : nodes_(nodes.to_vector()) {
+  const auto get_machine_index = std::bind_front(&NodeTable::get_machine_index, &table);
+  // The root numbers machines in the order of their first nodes.
+  if (std::ranges::adjacent_find(nodes_, std::greater_equal(), get_machine_index) == nodes_.end()) {
+    max_copies_per_machine_ = 1;
+    return;
+  }
+  machine_indexes_.resize(nodes_.size());
+  std::ranges::transform(nodes_, machine_indexes_.begin(), get_machine_index);
   struct Machine {
     uint32_t first_position;
     uint32_t node_count = 0;
@@ -22,13 +28,11 @@ HolderRing::HolderRing(const NodeTable& table, const IndexSet& nodes)
   std::unordered_map<uint32_t, Machine> machines;
   // Element k is the number of machines with more than k nodes.
   std::vector<uint32_t> machine_counts(nodes_.size());
-  for (uint32_t position = 0; const NodeIndex node : nodes_) {
-    machine_indexes_[node] = table.get_machine_index(node);
+  for (uint32_t position = 0; position < get_node_count(); ++position) {
     Machine& machine =
-        machines.try_emplace(machine_indexes_[node], Machine{position}).first->second;
+        machines.try_emplace(machine_indexes_[position], Machine{position}).first->second;
     ++machine_counts[machine.node_count++];
     max_machine_span_ = std::max(max_machine_span_, position - machine.first_position);
-    positions_[node] = position++;
   }
   for (uint32_t capacity = 0; capacity < kHolderCount; ++max_copies_per_machine_) {
     capacity += machine_counts[max_copies_per_machine_];
@@ -36,11 +40,13 @@ HolderRing::HolderRing(const NodeTable& table, const IndexSet& nodes)
 }
 
 std::vector<NodeIndex> HolderRing::select_holders(NodeIndex owner) const {
-  std::vector<NodeIndex> holders;
+  const uint32_t owner_position = get_position(owner);
+  std::vector<uint32_t> holders;
   holders.reserve(kHolderCount);
   for (uint32_t index = 0; index < kHolderCount; ++index) {
-    add_holder(holders, get_successor(owner, get_holder_distance(index)));
+    add_holder(holders, owner_position + get_holder_distance(index));
   }
+  for (uint32_t& holder : holders) holder = nodes_[holder];
   return holders;
 }
 
@@ -68,15 +74,15 @@ std::vector<NodeIndex> HolderRing::list_possible_owners(NodeIndex node) const {
   return owners;
 }
 
-void HolderRing::add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred_node) const {
+void HolderRing::add_holder(std::vector<uint32_t>& positions, uint32_t preferred_position) const {
   for (uint32_t probe = 0; probe < kStrictProbeCount + get_node_count(); ++probe) {
-    const NodeIndex node = get_successor(preferred_node, probe);
-    if (std::ranges::find(holders, node) != holders.end()) continue;
-    const auto copy_count = std::ranges::count_if(holders, [&](NodeIndex holder) {
-      return machine_indexes_[holder] == machine_indexes_[node];
+    const uint32_t position = (preferred_position + probe) % get_node_count();
+    if (std::ranges::find(positions, position) != positions.end()) continue;
+    const auto copy_count = std::ranges::count_if(positions, [&](uint32_t other) {
+      return !machine_indexes_.empty() && machine_indexes_[other] == machine_indexes_[position];
     });
     if (copy_count < max_copies_per_machine_ || probe >= kStrictProbeCount) {
-      holders.push_back(node);
+      positions.push_back(position);
       return;
     }
   }

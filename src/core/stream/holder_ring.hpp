@@ -6,6 +6,7 @@
 // share of the copies.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "core/base/index_set.hpp"
@@ -38,14 +39,15 @@ class HolderRing {
   // From an owner to its holder `index`, unless that has moved.
   uint32_t get_holder_distance(uint32_t index) const;
   NodeIndex get_successor(NodeIndex node, uint64_t distance) const {
-    return nodes_[(positions_[node] + distance) % nodes_.size()];
+    return nodes_[(get_position(node) + distance) % nodes_.size()];
   }
-  void add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred_node) const;
+  uint32_t get_position(NodeIndex node) const {
+    return std::ranges::lower_bound(nodes_, node) - nodes_.begin();
+  }
+  void add_holder(std::vector<uint32_t>& positions, uint32_t preferred_position) const;
 
   std::vector<NodeIndex> nodes_;
-  // Both by node index.
-  std::vector<uint32_t> positions_;
-  std::vector<uint32_t> machine_indexes_;
+  std::vector<uint32_t> machine_indexes_;  // by position; empty if no two nodes share a machine
   uint32_t max_copies_per_machine_ = 0;
   // The largest difference between the positions of two nodes of one machine.
   uint32_t max_machine_span_ = 0;

@@ -15,15 +15,26 @@ IndexSet select_gateways(const NodeTable& table, const IndexSet& nodes, uint32_t
   const uint32_t max_group_size = std::min(
       {kMaxGroupRankCount / ranks_per_node, kMaxGroupNodeCount, nodes.size() / kMinGatewayCount});
   if (max_group_size <= 1) return nodes;
-  IndexSet gateways;
-  uint32_t machine_index = 0;
-  for (uint32_t group_size = max_group_size; const NodeIndex node : nodes.to_vector()) {
-    const uint32_t previous_index = std::exchange(machine_index, table.get_machine_index(node));
-    if (group_size == max_group_size || machine_index != previous_index) {
-      gateways.insert(node);
-      group_size = 0;
-    }
-    ++group_size;
+  const std::vector<NodeIndex> members = nodes.to_vector();
+  std::vector<uint32_t> machines(members.size());
+  std::ranges::transform(members, machines.begin(),
+                         [&](NodeIndex node) { return table.get_machine_index(node); });
+  const auto is_isolated = [&](size_t index) {
+    return (index == 0 || machines[index - 1] != machines[index]) &&
+           (index + 1 == machines.size() || machines[index + 1] != machines[index]);
+  };
+  size_t isolated_count = 0;
+  for (size_t index = 0; index < members.size(); ++index)
+    isolated_count += is_isolated(index) ? 1 : 0;
+  if (2 * isolated_count > members.size()) return nodes;
+  IndexSet gateways = IndexSet::from_indexes({members.front()});
+  for (size_t gateway = 0, index = 1; index < members.size(); ++index) {
+    const size_t group_size = index - gateway;
+    if (group_size < max_group_size && machines[index] == machines[gateway]) continue;
+    // Spares replace scattered nodes. As gateways, they would overload their few machines.
+    if (group_size < 2 * size_t{max_group_size} && is_isolated(index)) continue;
+    gateway = index;
+    gateways.insert(members[index]);
   }
   return gateways;
 }

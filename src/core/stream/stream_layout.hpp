@@ -2,7 +2,8 @@
 //
 // Consecutive nodes of one machine form a group, whose first node is its gateway. Only gateways
 // have links to other machines, and only they hold copies, so the first node that a request meets
-// on the holder's machine answers it. With one node per machine, every node is a gateway.
+// on the holder's machine answers it. With one node per machine, every node is a gateway. A single
+// node between such groups, as a spare is, joins the preceding one.
 #pragma once
 
 #include "core/stream/fetch_routes.hpp"

@@ -30,6 +30,7 @@ void add_puts(Round& round, Random& random, uint32_t max_value_size) {
 }
 
 void add_unread_puts(Round& round, Random& random, uint32_t value_size) {
+  round.writers.resize(1);  // which every rank reads
   for (RankStep& step : round.steps) {
     if (!step.value) step.value = draw_value(random, value_size);
   }

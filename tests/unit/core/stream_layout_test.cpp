@@ -39,6 +39,21 @@ TEST(StreamLayoutTest, LargeJobExaminesOnlyTheOwnersOfItsCopies) {
   EXPECT_EQ(layout.copies.size(), 8 * kHolderCount - 1);
 }
 
+TEST(StreamLayoutTest, ScatteredSparesAreNoGateways) {
+  constexpr uint32_t kNodeCount = 2000;
+  constexpr uint32_t kSpareMachineIndex = kNodeCount / 8;
+  std::vector<NodeEntry> entries(kNodeCount);
+  IndexSet spares;
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    if (node % 125 == 5) spares.insert(node);
+    entries[node].machine_index = spares.contains(node) ? kSpareMachineIndex : node / 8;
+  }
+  const StreamLayout layout({2, NodeEntry{}, entries}, IndexSet({0, kNodeCount}),
+                            /*ranks_per_node=*/64, /*self=*/0);
+  EXPECT_EQ((layout.gateways & spares).to_string(), "");
+  EXPECT_EQ(layout.gateways.size(), kNodeCount / 8);
+}
+
 TEST(StreamLayoutTest, EveryHolderPullsItsCopyFromTheOwnerOrAnEarlierHolder) {
   for (const uint32_t node_count : {19, 130, 300, 601}) {
     for (const uint32_t nodes_per_machine : {1, 3, 8, 1000}) {

@@ -1,10 +1,13 @@
 """What banyan spares a rank of Open MPI in MPI_Init and MPI_Finalize."""
 
 import os
+import signal
+import time
 from pathlib import Path
 from typing import NamedTuple
 
 import pytest
+from harness import wait_until
 from harness.mpi import ALL_COMPILERS, compile_program
 
 pytestmark = pytest.mark.release_only
@@ -36,6 +39,10 @@ def measure_start(job):
     return StartCost(*map(float, job.wait_for_exit().assert_success().stdout.split()))
 
 
+def count_segments(mpi):
+    return sum(len(list(path.glob("vader_segment*"))) for path in mpi.list_files())
+
+
 def start_on_one_cpu(mpi, *arguments):
     cpus = os.sched_getaffinity(0)
     os.sched_setaffinity(0, [max(cpus)])
@@ -53,11 +60,33 @@ def test_polling_backs_off_and_a_send_completes_in_finalize(mpi, programs, libra
     assert measure_start(job).sleep_count < 1000
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_daemon_is_killed_or_paused_during_mpi_init(mpi, programs, tmp_path, signal_number):
+    """The other ranks wait in MPI_Init until rank 3 has read the pipe."""
+    gate = tmp_path / "gate"
+    os.mkfifo(gate)
+    script = '[ $PMIX_RANK = 3 ] && read line < "$1"; exec "$0"'
+    job = start_on_one_cpu(
+        mpi, "--local-nodes=2", "--ppn=2", "sh", "-c", script, programs["openmpi"], gate
+    )
+    with gate.open("w"):
+        wait_until(lambda: count_segments(mpi) == 3, "three ranks have their shared memory")
+        daemon = job.find_daemon(0)
+        daemon.send_signal(signal_number)
+    if signal_number == signal.SIGKILL:
+        job.wait_for_exit().assert_failure(125, "node 0", "ranks 0-1")
+    else:
+        time.sleep(1)
+        daemon.resume()
+        assert measure_start(job).read_bytes > 0
+    wait_until(lambda: not mpi.list_files(), "the job's files are removed")
+
+
 def test_rank_has_no_round_trip_per_local_peer(mpi, programs):
-    """A round trip is one sendto call, and a rank reads two keys of each peer."""
+    """A round trip is one sendto call. A rank has about 17 others."""
     script = '[ $PMIX_RANK = 0 ] && exec strace -f -e trace=sendto "$0"; exec "$0"'
-    result = mpi.run_job("-n", 24, "sh", "-c", script, programs["openmpi"]).assert_success()
-    assert 0 < result.stderr.count("sendto(") < 24
+    result = mpi.run_job("-n", 32, "sh", "-c", script, programs["openmpi"]).assert_success()
+    assert 0 < result.stderr.count("sendto(") < 32
 
 
 def test_plugins_without_devices_are_not_loaded(mpi, programs):

@@ -41,7 +41,7 @@ size_t count_leading_copies(std::span<const std::string> hosts, const std::strin
 // Removes the text up to and including the first `separator`, and returns it without that.
 std::string_view take_field(std::string_view& text, char separator) {
   const size_t size = std::min(text.find(separator), text.size());
-  const std::string_view field(text.data(), size);
+  const std::string_view field = text.substr(0, size);
   text.remove_prefix(std::min(size + 1, text.size()));
   return field;
 }

@@ -17,8 +17,8 @@ inline bool is_unusable_component(const char* file_name) {
          !has_file("/sys/bus/pci/drivers/hfi1");
 }
 
-// hwloc loads its plugins even to adopt a shared topology, and these two load X11 and ICU. The first
-// finds only displays of NVIDIA's driver. Without the second hwloc uses its own XML parser.
+// hwloc loads its plugins even to adopt a shared topology, and these two load X11 and ICU. The
+// first finds only displays of NVIDIA's driver. Without the second hwloc uses its own XML parser.
 inline bool is_unneeded_hwloc_plugin(const char* file_name) {
   if (is_equal(file_name, "hwloc_gl.so")) return !has_file("/proc/driver/nvidia");
   return is_equal(file_name, "hwloc_xml_libxml.so") && find_variable("HWLOC_LIBXML") == nullptr &&

@@ -6,7 +6,7 @@
 namespace banyan::pmi {
 
 // NOLINTBEGIN(modernize-avoid-c-arrays): the layout of mca_base_component_2_1_0_t
-struct Component {
+struct Component {  // NOLINT(misc-use-internal-linkage): the exported variables have this type
   int mca_version[3] = {2, 1, 0};
   char project_name[16] = "ompi";
   int project_version[3] = {};

@@ -1,6 +1,6 @@
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET hwloc>=2.0)
-add_executable(banyan-hwloc main.cpp topology_export.cpp)
+add_executable(banyan-hwloc main.cpp gpu_discovery.cpp topology_export.cpp)
 target_include_directories(banyan-hwloc PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(banyan-hwloc PRIVATE PkgConfig::HWLOC)
 install(TARGETS banyan-hwloc RUNTIME DESTINATION bin)

@@ -3,7 +3,8 @@
 //
 //   CPU_NUMBER CORE_INDEX L3_CACHE_INDEX NUMA_INDEX SOCKET_INDEX
 //
-// With arguments, it exports the topology for MPI libraries: see pmi/topology_files.hpp.
+// With --gpus it lists the GPUs. With other arguments, it exports the topology for MPI libraries:
+// see pmi/topology_files.hpp.
 //
 // It is a separate executable because hwloc loads plugins, which the static `banyan` cannot.
 #include <hwloc.h>
@@ -11,7 +12,9 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <string_view>
 
+#include "hwloc_helper/gpu_discovery.hpp"
 #include "hwloc_helper/topology_export.hpp"
 
 namespace {
@@ -27,6 +30,8 @@ unsigned find_index(hwloc_topology_t topology, hwloc_obj_t thread, hwloc_obj_typ
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  if (argument_count == 2 && std::string_view(arguments[1]) == "--gpus")
+    return banyan::print_gpus();
   if (argument_count == 2) return banyan::export_complete_topology(arguments[1]);
   if (argument_count >= 3) {
     return banyan::export_topology(arguments[1], arguments[2],

@@ -104,7 +104,7 @@ constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
 
 constexpr auto kRefusedSettings = std::to_array<RefusedSetting>({
     {"I_MPI_OFFLOAD_CELL I_MPI_OFFLOAD_CELL_LIST I_MPI_OFFLOAD_DEVICES I_MPI_OFFLOAD_DEVICE_LIST "
-     "I_MPI_OFFLOAD_DOMAIN I_MPI_OFFLOAD_DOMAIN_SIZE PALS_GPU_BIND", "use --gpu-bind", "none", "--gpu-bind", true},
+     "I_MPI_OFFLOAD_DOMAIN I_MPI_OFFLOAD_DOMAIN_SIZE PALS_GPU_BIND", "use --gpu-bind", "none", "--gpu-bind --gpus-per-rank", true},
     {"SLURM_MEM_BIND HYDRA_MEMBIND hwloc_base_mem_alloc_policy hwloc_default_mem_alloc_policy "
      "hwloc_default_membind I_MPI_BIND_NUMA I_MPI_HBW_POLICY PALS_MEM_BIND",
      "memory is allocated on the NUMA node that first uses it; start the program with numactl",

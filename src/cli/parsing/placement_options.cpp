@@ -7,6 +7,8 @@
 namespace banyan::cli {
 namespace {
 
+constexpr uint32_t kMaxGpusPerRank = 256;
+
 using enum wire::TopologyLevel;
 
 // Ranks are numbered before any node has reported its topology. `fields` are those of
@@ -126,16 +128,38 @@ void add_placement_options(CLI::App& command, RunRequest& request) {
   add_action_option(
       command, "--gpu-bind", "TYPE",
       [&](const std::string& text) {
-        request.job.gpu_binding = parse_gpu_binding(text);
+        request.job.binds_closest_gpus = is_closest_gpu_binding(text);
+        if (!request.job.binds_closest_gpus) request.job.gpu_binding = parse_gpu_binding(text);
         request.job.has_gpu_option = true;
       },
-      "none, per_task:N, single:N, map_gpu:LIST or mask_gpu:LIST (default: Slurm's request)");
+      "none, closest, per_task:N, single:N, map_gpu:LIST or mask_gpu:LIST (default: Slurm's "
+      "request)");
+  add_option(command, "--gpus-per-rank", "N", request.job.gpus_per_rank,
+             make_count_parser(1, kMaxGpusPerRank),
+             "Give each rank N GPUs of its own, near its CPUs; the job waits until they are free");
   add_option(
       command, "--hint", "HINT", request.job.binding.unit,
       make_choice_parser<wire::CpuUnit>({{"multithread", wire::CpuUnit::HardwareThread},
                                          {"nomultithread", wire::CpuUnit::FirstThreadOfCore},
                                          {"compute_bound", wire::CpuUnit::FirstThreadOfCore}}),
       "multithread, or nomultithread: one thread per core");
+}
+
+void apply_gpu_options(JobRequest& job) {
+  if (job.gpus_per_rank == 0) {
+    if (job.binds_closest_gpus) throw UsageError("--gpu-bind closest requires --gpus-per-rank");
+    return;
+  }
+  const auto& binding = job.gpu_binding;
+  if (binding && (binding->gpus_per_rank != job.gpus_per_rank || binding->ranks_per_gpu != 1 ||
+                  !binding->listed_gpus.empty())) {
+    throw UsageError("with --gpus-per-rank {0}, --gpu-bind must be closest, per_task:{0} or none",
+                     job.gpus_per_rank);
+  }
+  const bool is_unbound = job.has_gpu_option && !binding && !job.binds_closest_gpus;
+  job.gpu_binding = {
+      .gpus_per_rank = job.gpus_per_rank, .is_exclusive = true, .shows_job_gpus = is_unbound};
+  job.has_gpu_option = true;
 }
 
 }  // namespace banyan::cli

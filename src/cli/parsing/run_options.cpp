@@ -57,6 +57,10 @@ void add_job_options(CLI::App& command, RunRequest& request) {
              make_choice_parser<wire::PmixClient>(
                  {{"auto", wire::PmixClient::Auto}, {"system", wire::PmixClient::System}}),
              "auto (default): banyan's own where it is tested; system: that of the ranks' libpmix");
+  add_option(command, "--framework", "NAME", job.framework,
+             make_choice_parser<wire::Framework>(
+                 {{"torch", wire::Framework::Torch}, {"jax", wire::Framework::Jax}}),
+             "torch or jax: set the variables of its rendezvous, with a free port for each job");
   add_option(command, "--store-limit", "SIZE", job.store_limit_bytes, parse_size,
              "Limit on each node's key-value store, such as 4G");
   command.add_flag("--broadcast", job.broadcasts_programs,
@@ -195,10 +199,15 @@ class RunParser {
       throw UsageError("a program is required: {} [OPTIONS] [--] PROGRAM [ARGUMENT...]",
                        command_.get_name());
     }
+    apply_gpu_options(request_.job);
     apply_inherited_settings(command_, request_);
     apply_exported_variables();
     check_warning_signal(request_.job, has_option(job_options_, "--signal"));
     check_member_placeholders(request_, has_verbatim_arguments_);
+    if (request_.job.framework == wire::Framework::Jax && !request_.job.has_mpi_world) {
+      throw UsageError("--framework jax needs the variables of one MPI world; add --mpi pmix");
+    }
+    request_.job.is_queued = request_.tree_path.has_value();
     request_.has_program_file = config_path_ || is_multi_program_;
     request_.placement.nodes_per_host = request_.tree.nodes_per_host;
     request_.placement.can_queue_members = request_.tree_path.has_value();

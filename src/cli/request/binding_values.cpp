@@ -148,6 +148,11 @@ void apply_bind_to(const std::string& value, BindingRequest& binding) {
   apply_object(text, binding);
 }
 
+bool is_closest_gpu_binding(const std::string& value) {
+  const std::string text = CLI::detail::to_lower(value);
+  return text == "closest" || text == "verbose,closest";
+}
+
 std::optional<wire::GpuBindingT> parse_gpu_binding(const std::string& value) {
   std::string text = CLI::detail::to_lower(value);
   if (text.starts_with("verbose,")) text.erase(0, text.find(',') + 1);

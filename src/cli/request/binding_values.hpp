@@ -16,5 +16,7 @@ void apply_bind_to(const std::string& value, BindingRequest& binding);
 // A value of srun's --gpu-bind, or the GPUs' part of its --tres-bind. Returns nullopt for none.
 // Throws UsageError.
 std::optional<wire::GpuBindingT> parse_gpu_binding(const std::string& value);
+// The one type that parse_gpu_binding refuses, but --gpus-per-rank implements.
+bool is_closest_gpu_binding(const std::string& value);
 
 }  // namespace banyan::cli

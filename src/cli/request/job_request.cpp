@@ -14,6 +14,7 @@
 #include <system_error>
 
 #include "cli/request/gpu_lists.hpp"
+#include "cli/request/resource_class.hpp"
 #include "cli/text/member_placeholder.hpp"
 #include "cli/text/output_keywords.hpp"
 #include "cli/text/usage_error.hpp"
@@ -127,6 +128,7 @@ class JobPlanner {
     job.has_mpi_world = request_.has_mpi_world;
     job.task_prolog = request_.task_prolog;
     job.fence_data = request_.fence_data;
+    job.framework = request_.framework;
     job.pmix_client = request_.pmix_client;
     job.store_limit_bytes = request_.store_limit_bytes;
     job.time_limit_ms = std::chrono::ceil<std::chrono::milliseconds>(request_.time_limit).count();
@@ -157,6 +159,9 @@ class JobPlanner {
     if (const char* parent_id = ::secure_getenv("BANYAN_JOB_ID")) {
       job.parent_job_id = std::strtoull(parent_id, nullptr, 10);
     }
+    // A parent would hold its CPUs until the job has ended.
+    if (job.binding) job.binding->waits_for_cpus = request_.is_queued && job.parent_job_id == 0;
+    job.resource_class = compute_resource_class(job);
     job.is_unbuffered = request_.is_unbuffered;
     job.filter_timeout_ms =
         std::chrono::ceil<std::chrono::milliseconds>(request_.filter_timeout).count();
@@ -227,6 +232,9 @@ class JobPlanner {
     program->cpus_per_rank = request_.get_cpus_per_rank(request);
     if (const auto& binding = request.gpu_binding ? request.gpu_binding : request_.gpu_binding) {
       program->gpu_binding = std::make_unique<wire::GpuBindingT>(*binding);
+      // PyTorch programs use LOCAL_RANK as the index of their device.
+      program->gpu_binding->shows_job_gpus |=
+          binding->is_exclusive && request_.framework == wire::Framework::Torch;
     }
     // Daemons replace the variable only for counts above 1, because 1 is also the default.
     constexpr std::string_view kCpuCountVariable = "SLURM_CPUS_PER_TASK";

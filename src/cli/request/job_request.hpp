@@ -33,12 +33,17 @@ struct JobRequest {
   wire::FailurePolicy failure_policy = wire::FailurePolicy::Auto;
   wire::FenceData fence_data = wire::FenceData::Auto;
   wire::PmixClient pmix_client = wire::PmixClient::Auto;
+  wire::Framework framework = wire::Framework::None;
   uint64_t store_limit_bytes = 0;  // 0: the default
   Duration time_limit{};           // 0: none
   Duration attempt_time_limit{};   // 0: none
   std::optional<WarningSignal> warning_signal;
   BindingRequest binding;
-  bool has_gpu_option = false;  // --gpu-bind, which overrides the scheduler's request
+  bool is_queued = false;      // in a resident tree
+  uint32_t gpus_per_rank = 0;  // exclusive ones
+  bool binds_closest_gpus = false;
+  bool has_gpu_option =
+      false;  // --gpus-per-rank or --gpu-bind, which override the scheduler's request
   std::optional<wire::GpuBindingT> gpu_binding;  // for programs that have none
   bool has_mpi_world = true;
   std::string task_prolog;

@@ -45,9 +45,9 @@ bool JobQueue::admit_child_jobs() {
                             ports_.can_start_job(job.entry.submission_id);
       const auto nodes = is_ready ? select_usable_nodes(job) : std::nullopt;
       if (!nodes) continue;
-      if (auto blocks = pool_->choose_nodes(job.shape, get_options(job).reshape_run_size, *nodes,
-                                            /*prefers_own_nodes=*/false,
-                                            [this] { return root_->jobs.get_silent_nodes(); })) {
+      if (auto blocks = pool_->choose_nodes(
+              job.shape, job.get_resource_class(), get_options(job).reshape_run_size, *nodes,
+              /*prefers_own_nodes=*/false, [this] { return root_->jobs.get_silent_nodes(); })) {
         start_run(job, std::move(*blocks));
       } else {
         newest_waiting_job = &job;
@@ -89,14 +89,14 @@ void JobQueue::admit_jobs(const Job* preferred_job) {
       continue;
     }
     if (job.is_pinned) {
-      if (!pool_->is_within_load_limits(job.shape)) continue;
+      if (!pool_->is_within_load_limits(job.shape, job.get_resource_class())) continue;
       start_run(job, job.shape.get_blocks());
     } else if (const auto nodes = select_usable_nodes(job)) {
       if (!ports_.can_start_job(job.entry.submission_id)) return;
-      auto blocks =
-          pool_->choose_nodes(job.shape, get_options(job).reshape_run_size,
-                              spare_nodes ? *nodes & *spare_nodes : *nodes, &job == preferred_job,
-                              [this] { return root_->jobs.get_silent_nodes(); });
+      auto blocks = pool_->choose_nodes(
+          job.shape, job.get_resource_class(), get_options(job).reshape_run_size,
+          spare_nodes ? *nodes & *spare_nodes : *nodes, &job == preferred_job,
+          [this] { return root_->jobs.get_silent_nodes(); });
       if (blocks) {
         start_run(job, std::move(*blocks));
         if (++start_count == kMaxStartCount) {
@@ -124,8 +124,8 @@ void JobQueue::admit_jobs(const Job* preferred_job) {
 // Returns false if the submitter has fixed the job's shape, or `nodes` have too few slots.
 bool JobQueue::reshape_job(Job& job, const IndexSet& nodes) {
   const wire::SubmitOptionsT& options = get_options(job);
-  auto blocks = reshape_map(job.shape, pool_->get_slot_counts(nodes), options.reshape_run_size,
-                            options.keeps_node_count);
+  auto blocks = reshape_map(job.shape, pool_->get_slot_counts(nodes, job.get_resource_class()),
+                            options.reshape_run_size, options.keeps_node_count);
   if (!blocks) return false;
   job.entry.spec->map = std::move(*blocks);
   job.shape = JobMap::from_blocks(job.entry.spec->map).value_or(JobMap{});
@@ -140,7 +140,8 @@ bool JobQueue::refuse_if_oversized(Job& job, bool is_throttled) {
   const IndexSet open_nodes = nodes - pool_->get_drained_nodes();
   const auto can_hold_job = [&](const IndexSet& candidates) {
     return job.shape.get_rank_count() != 0 &&
-           pool_->can_hold(job.shape, get_options(job).reshape_run_size, candidates);
+           pool_->can_hold(job.shape, job.get_resource_class(), get_options(job).reshape_run_size,
+                           candidates);
   };
   if (job.is_pinned || can_hold_job(open_nodes)) return false;
   // A death changes the job's shape, and a drain alone does not.
@@ -154,11 +155,16 @@ bool JobQueue::refuse_if_oversized(Job& job, bool is_throttled) {
     result = *job.entry.result;
     result.reason += "; too few nodes are left for a retry";
   } else {
+    const uint32_t slot_count = pool_->get_max_slot_count(nodes, job.get_resource_class());
     result.reason = fmt::format(
         "{} rank(s) on {} node(s) do not fit in the tree, which has {} live "
         "node(s){} with at most {} slot(s) each",
         job.shape.get_rank_count(), job.shape.get_all_nodes().size(), nodes.size(),
-        excluded_nodes.empty() ? "" : " that are not excluded", pool_->get_max_slot_count(nodes));
+        excluded_nodes.empty() ? "" : " that are not excluded", slot_count);
+    if (slot_count < pool_->get_max_slot_count(nodes, /*resource_class=*/0)) {
+      result.reason += " that have the GPUs of a rank";
+    }
+    if (!job.shortage_reason.empty()) result.reason += "; " + job.shortage_reason;
   }
   is_throttled ? finish_job_throttled(job, std::move(result)) : finish_job(job, std::move(result));
   return true;
@@ -199,7 +205,8 @@ std::optional<IndexSet> JobQueue::select_usable_nodes(const Job& job) const {
   // Nobody could resume a node of a cold launch.
   if (translate_map_) choices.push_back(live_nodes);
   for (IndexSet& nodes : choices) {
-    if (pool_->can_hold(job.shape, get_options(job).reshape_run_size, nodes)) {
+    if (pool_->can_hold(job.shape, job.get_resource_class(), get_options(job).reshape_run_size,
+                        nodes)) {
       return std::move(nodes);
     }
   }
@@ -241,6 +248,7 @@ void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
   job.entry.start_time_ms = ports_.get_wall_time_ms();
   add_run(job, map);
   recorder_.record_job(job.entry);
+  rank_limits_.start_preparation(spec.job_id, spec.resource_class, map.get_all_nodes());
   log_job_event(
       job.entry, "job_started", map.get_all_nodes(),
       fmt::format("attempt {} with {} rank(s)", job.entry.retry_count + 1, map.get_rank_count()));
@@ -264,6 +272,8 @@ void JobQueue::add_run(Job& job, JobMap map, Duration age) {
 void JobQueue::free_slots(Job& job) {
   if (!job.run_map || std::exchange(job.has_freed_slots, true)) return;
   pool_->free_slots(*job.run_map);
+  rank_limits_.release_resources(job.get_run_id(), job.get_resource_class(),
+                                 job.run_map->get_all_nodes());
   schedule_admission();
 }
 

@@ -115,11 +115,29 @@ void JobQueue::record_node_outcome(const Job& job, const wire::JobFinishedT& res
                                 root_->jobs.describe_nodes(drained_nodes)));
 }
 
+void JobQueue::record_shortage(NodeIndex node, const wire::JobRefusedT& refusal) {
+  if (refusal.resource_class == 0) return;
+  Job* job = find_running_job(refusal.job_id);
+  const uint32_t own_rank_count =
+      job != nullptr && job->run_map ? job->run_map->get_ranks(node).size() : 0;
+  rank_limits_.record_refusal(node, refusal, pool_->get_rank_count(node) > own_rank_count);
+  if (job != nullptr) job->lacks_resources = refusal.shortage_kind == wire::ShortageKind::Permanent;
+}
+
 void JobQueue::handle_refusal(Job& job, const wire::JobFinishedT& result) {
+  const bool lacks_resources = std::exchange(job.lacks_resources, false);
+  if (lacks_resources && job.is_pinned) {
+    end_attempt(job, result);
+    return;
+  }
   pool_->limit_load(IndexSet::from_wire(result.cause_nodes), result.node_job_capacity);
   job.entry.start_time_ms = 0;
   requeue_job(job);
   log_job_event(job.entry, "job_queued", IndexSet::from_wire(result.cause_nodes), result.reason);
+  if (lacks_resources) {
+    job.shortage_reason = result.reason;
+    return;
+  }
   const auto open = open_submissions_.find(job.entry.submission_id);
   if (open != open_submissions_.end() && !std::exchange(open->second.has_reported_refusal, true)) {
     send_warning(job, "waiting for other jobs to end: " + result.reason);

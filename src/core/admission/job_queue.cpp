@@ -53,6 +53,7 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
     }
     free_slots(*job);
   };
+  ports.on_refusal = std::bind_front(&JobQueue::record_shortage, this);
   ports.is_output_pending = [this](JobId run_id) {
     const Job* job = find_running_job(run_id);
     return job != nullptr && ports_.is_output_pending(job->entry.submission_id);
@@ -72,7 +73,7 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
 
 void JobQueue::attach_root(Root& root, std::vector<uint32_t> slot_counts) {
   root_ = &root;
-  pool_.emplace(root.control_tree, decision_log_, std::move(slot_counts));
+  pool_.emplace(root.control_tree, decision_log_, rank_limits_, std::move(slot_counts));
   root.control_tree.reporter.get_dispatcher().add_handler<wire::InputProgressT>(
       [this](NodeIndex origin, const wire::InputProgressT& report) {
         handle_input_progress(origin, report);
@@ -80,6 +81,7 @@ void JobQueue::attach_root(Root& root, std::vector<uint32_t> slot_counts) {
   root.control_tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
     if (newly_dead_nodes.empty()) return;
     recorder_.record_nodes();
+    rank_limits_.forget_nodes(newly_dead_nodes);
     for (const auto& [run_id, job] : running_jobs_) {
       report_input_progress(*job);
     }

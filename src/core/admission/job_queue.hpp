@@ -108,6 +108,7 @@ class JobQueue {
   struct Job {
     Job(wire::JobEntryT& entry, Scheduler& scheduler);
     JobId get_run_id() const { return entry.job_id + entry.run_index; }
+    uint64_t get_resource_class() const { return entry.spec->resource_class; }
 
     wire::JobEntryT& entry;
     JobMap shape;
@@ -118,6 +119,8 @@ class JobQueue {
     bool is_withdrawn = false;  // its run was interrupted before any rank started
     bool is_warning_due = false;
     int32_t priority = 0;
+    bool lacks_resources = false;  // a node of its last run can never hold its ranks
+    std::string shortage_reason;   // of the last such run
     TimePoint submission_time;
     InputHistory input;
     std::optional<InputProgress> input_progress;  // of the run, from its first report
@@ -210,6 +213,7 @@ class JobQueue {
   void handle_input_consumed(Job& job, wire::InputConsumedT message);
   void end_run(Job& job, wire::JobFinishedT result);
   void record_node_outcome(const Job& job, const wire::JobFinishedT& result);
+  void record_shortage(NodeIndex node, const wire::JobRefusedT& refusal);
   void handle_refusal(Job& job, const wire::JobFinishedT& result);
   void end_attempt(Job& job, const wire::JobFinishedT& result);
   void requeue_job(Job& job);
@@ -222,6 +226,7 @@ class JobQueue {
   DecisionLog decision_log_{scheduler_, ports_.flush_events};
   LogThrottle throttle_{scheduler_};
   Root* root_ = nullptr;
+  RankLimits rank_limits_{scheduler_, [this] { schedule_admission(); }};
   std::optional<NodePool> pool_;
   MapTranslator translate_map_;  // only in a cold launch
   std::optional<wire::AbortJobT> tree_failure_;

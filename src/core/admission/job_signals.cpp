@@ -75,11 +75,11 @@ void JobQueue::observe_run_frame(JobId run_id, const Frame& frame) {
       ports_.on_run_terminated();
     }
   } else if (const auto* phase = get_header<wire::PhaseEnded>(frame)) {
-    // The suspension began while the run was preparing. A node stops each rank as it starts.
     const Job* job = find_running_job(run_id);
-    if (phase->phase() == wire::Phase::Prepared && job != nullptr && is_suspended(*job)) {
-      signal_job({.job_id = job->entry.job_id, .signal_number = SIGSTOP});
-    }
+    if (phase->phase() != wire::Phase::Prepared || job == nullptr || !job->run_map) return;
+    rank_limits_.complete_preparation(run_id, job->run_map->get_all_nodes());
+    // The suspension began while the run was preparing. A node stops each rank as it starts.
+    if (is_suspended(*job)) signal_job({.job_id = job->entry.job_id, .signal_number = SIGSTOP});
   }
 }
 

@@ -14,9 +14,11 @@ constexpr std::chrono::milliseconds kSuspectsLifetime{20};
 
 }  // namespace
 
-NodePool::NodePool(ControlTree& tree, DecisionLog& decision_log, std::vector<uint32_t> slot_counts)
+NodePool::NodePool(ControlTree& tree, DecisionLog& decision_log, const RankLimits& rank_limits,
+                   std::vector<uint32_t> slot_counts)
     : tree_(tree),
       decision_log_(decision_log),
+      rank_limits_(rank_limits),
       slot_counts_(std::move(slot_counts)),
       rank_counts_(slot_counts_.size()),
       job_counts_(slot_counts_.size()) {
@@ -33,34 +35,43 @@ IndexSet NodePool::get_live_nodes() const {
          tree_.mesh.get_view().dead_nodes;
 }
 
-uint32_t NodePool::get_max_slot_count(const IndexSet& nodes) const {
+uint32_t NodePool::get_max_slot_count(const IndexSet& nodes, uint64_t resource_class) const {
   uint32_t count = 0;
-  for (const NodeIndex node : nodes.to_vector()) count = std::max(count, slot_counts_[node]);
+  for (const NodeIndex node : nodes.to_vector()) {
+    count = std::max(count, get_slot_count(node, resource_class));
+  }
   return count;
 }
 
-std::vector<uint32_t> NodePool::get_slot_counts(const IndexSet& nodes) const {
+std::vector<uint32_t> NodePool::get_slot_counts(const IndexSet& nodes,
+                                                uint64_t resource_class) const {
   std::vector<uint32_t> counts(slot_counts_.size());
-  for (const NodeIndex node : nodes.to_vector()) counts[node] = slot_counts_[node];
+  for (const NodeIndex node : nodes.to_vector())
+    counts[node] = get_slot_count(node, resource_class);
   return counts;
 }
 
-bool NodePool::can_hold(const JobMap& shape, uint32_t run_size, const IndexSet& nodes) const {
+bool NodePool::can_hold(const JobMap& shape, uint64_t resource_class, uint32_t run_size,
+                        const IndexSet& nodes) const {
   // Each death asks this for every waiting job, so the usual case reads only the first few nodes.
   uint64_t max_rank_count = 0;  // an upper bound for one node
   for (const wire::MapBlock& block : shape.get_blocks()) max_rank_count += block.ranks_per_node();
   uint32_t missing_count = shape.get_all_nodes().size();
   for (const IndexRange range : nodes.get_ranges()) {
     for (NodeIndex node = range.first; node < range.end; ++node) {
-      if (slot_counts_[node] >= max_rank_count && --missing_count == 0) return true;
+      if (get_slot_count(node, resource_class) >= max_rank_count && --missing_count == 0) {
+        return true;
+      }
     }
   }
-  return allocate_slots(shape, get_slot_counts(nodes), run_size).has_value();
+  return allocate_slots(shape, get_slot_counts(nodes, resource_class), run_size).has_value();
 }
 
-uint32_t NodePool::get_free_slot_count(NodeIndex node) const {
+uint32_t NodePool::get_free_slot_count(NodeIndex node, uint64_t resource_class) const {
   const uint32_t count = slot_counts_[node] - std::min(slot_counts_[node], rank_counts_[node]);
-  return load_limits_.empty() ? count : std::min(count, get_acceptable_rank_count(node));
+  if (load_limits_.empty()) return count;  // no node has refused a run
+  return std::min(
+      {count, get_acceptable_rank_count(node), rank_limits_.get_free_count(resource_class, node)});
 }
 
 // Asking another thread would block this one for each job.
@@ -74,8 +85,8 @@ const IndexSet& NodePool::update_suspects(const std::function<IndexSet()>& get_s
 }
 
 std::optional<std::vector<wire::MapBlock>> NodePool::choose_nodes(
-    const JobMap& shape, uint32_t run_size, const IndexSet& nodes, bool prefers_own_nodes,
-    const std::function<IndexSet()>& get_suspects) {
+    const JobMap& shape, uint64_t resource_class, uint32_t run_size, const IndexSet& nodes,
+    bool prefers_own_nodes, const std::function<IndexSet()>& get_suspects) {
   const IndexSet& suspects = update_suspects(get_suspects);
   const IndexSet own_nodes = prefers_own_nodes ? shape.get_all_nodes() : IndexSet();
   // In ascending order of nodes within each cost.
@@ -96,7 +107,7 @@ std::optional<std::vector<wire::MapBlock>> NodePool::choose_nodes(
     uint64_t best_cost = UINT64_MAX;
     NodeIndex best_node = 0;
     visit_nodes([&](NodeIndex node, uint32_t cost) {
-      if (cost >= best_cost || get_free_slot_count(node) < rank_count) return;
+      if (cost >= best_cost || get_free_slot_count(node, resource_class) < rank_count) return;
       best_cost = cost;
       best_node = node;
     });
@@ -107,7 +118,7 @@ std::optional<std::vector<wire::MapBlock>> NodePool::choose_nodes(
   std::vector<uint32_t> free_counts(slot_counts_.size());
   std::map<uint32_t, std::vector<NodeIndex>> nodes_by_cost;
   visit_nodes([&](NodeIndex node, uint32_t cost) {
-    free_counts[node] = get_free_slot_count(node);
+    free_counts[node] = get_free_slot_count(node, resource_class);
     if (free_counts[node] != 0) nodes_by_cost[cost].push_back(node);
   });
   if (allocate_slots(shape, free_counts)) {
@@ -153,12 +164,15 @@ uint32_t NodePool::get_acceptable_rank_count(NodeIndex node) const {
   return limit->second - std::min(limit->second, job_counts_[node] + 1 + rank_counts_[node]);
 }
 
-bool NodePool::is_within_load_limits(const JobMap& map) const {
+bool NodePool::is_within_load_limits(const JobMap& map, uint64_t resource_class) const {
   if (load_limits_.empty()) return true;
-  return std::ranges::all_of((map.get_all_nodes() & get_live_nodes()).to_vector(),
-                             [&](NodeIndex node) {
-                               return map.get_ranks(node).size() <= get_acceptable_rank_count(node);
-                             });
+  return std::ranges::all_of(
+      (map.get_all_nodes() & get_live_nodes()).to_vector(), [&](NodeIndex node) {
+        const uint32_t rank_count = map.get_ranks(node).size();
+        return rank_count <= get_acceptable_rank_count(node) &&
+               (rank_count <= rank_limits_.get_free_count(resource_class, node) ||
+                rank_count > rank_limits_.get_capacity(resource_class, node));
+      });
 }
 
 void NodePool::set_drained(const IndexSet& nodes, bool is_drained, std::string_view cause) {

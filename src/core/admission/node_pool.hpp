@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/admission/decision_log.hpp"
+#include "core/admission/rank_limits.hpp"
 #include "core/collectives/control_tree.hpp"
 #include "core/topology/job_map.hpp"
 #include "wire/status_generated.h"
@@ -17,25 +18,28 @@ inline constexpr uint32_t kNodesPerBadNode = 4;
 class NodePool {
  public:
   // slot_counts is indexed by node. Loads the drained nodes from the records of `tree`.
-  NodePool(ControlTree& tree, DecisionLog& decision_log, std::vector<uint32_t> slot_counts);
+  NodePool(ControlTree& tree, DecisionLog& decision_log, const RankLimits& rank_limits,
+           std::vector<uint32_t> slot_counts);
 
   // Adds a slot for each rank of `map`.
   void add_slots(const JobMap& map);
   IndexSet get_live_nodes() const;
   // Indexed by node; 0 outside of `nodes`.
-  std::vector<uint32_t> get_slot_counts(const IndexSet& nodes) const;
-  uint32_t get_max_slot_count(const IndexSet& nodes) const;
+  std::vector<uint32_t> get_slot_counts(const IndexSet& nodes, uint64_t resource_class) const;
+  uint32_t get_max_slot_count(const IndexSet& nodes, uint64_t resource_class) const;
+  uint32_t get_rank_count(NodeIndex node) const { return rank_counts_.at(node); }
   void describe_slots(wire::TreeStatusT& status) const {
     status.slot_counts = slot_counts_;
     status.used_slot_counts = rank_counts_;
   }
   // Whether the job would fit if `nodes` were idle. run_size is as in allocate_slots.
-  bool can_hold(const JobMap& shape, uint32_t run_size, const IndexSet& nodes) const;
+  bool can_hold(const JobMap& shape, uint64_t resource_class, uint32_t run_size,
+                const IndexSet& nodes) const;
   // Prefers the least loaded of `nodes`, so that the loss of a node costs as few jobs as possible,
   // or with prefers_own_nodes those of `shape`. Suspects come last.
   std::optional<std::vector<wire::MapBlock>> choose_nodes(
-      const JobMap& shape, uint32_t run_size, const IndexSet& nodes, bool prefers_own_nodes,
-      const std::function<IndexSet()>& get_suspects);
+      const JobMap& shape, uint64_t resource_class, uint32_t run_size, const IndexSet& nodes,
+      bool prefers_own_nodes, const std::function<IndexSet()>& get_suspects);
 
   void add_job(const JobMap& map);
   // The job's ranks have exited. It holds its nodes' other resources until remove_job.
@@ -44,8 +48,8 @@ class NodePool {
   // A node's load is the number of its jobs plus that of their ranks. `nodes` have refused a job
   // that would have raised it above max_load. A node without a job takes any.
   void limit_load(const IndexSet& nodes, uint32_t max_load);
-  // Whether the live nodes of `map` would not refuse it.
-  bool is_within_load_limits(const JobMap& map) const;
+  // Whether the live nodes of `map` would not refuse it, except for good.
+  bool is_within_load_limits(const JobMap& map, uint64_t resource_class) const;
 
   const IndexSet& get_drained_nodes() const { return drained_nodes_; }
   void set_drained(const IndexSet& nodes, bool is_drained, std::string_view cause);
@@ -62,13 +66,17 @@ class NodePool {
     uint32_t recovered_job_count = 0;  // that then succeeded elsewhere
   };
 
-  uint32_t get_free_slot_count(NodeIndex node) const;
+  uint32_t get_slot_count(NodeIndex node, uint64_t resource_class) const {
+    return std::min(slot_counts_[node], rank_limits_.get_capacity(resource_class, node));
+  }
+  uint32_t get_free_slot_count(NodeIndex node, uint64_t resource_class) const;
   const IndexSet& update_suspects(const std::function<IndexSet()>& get_suspects);
   // The most ranks of one further job that the node is not known to refuse.
   uint32_t get_acceptable_rank_count(NodeIndex node) const;
 
   ControlTree& tree_;
   DecisionLog& decision_log_;
+  const RankLimits& rank_limits_;
   std::vector<uint32_t> slot_counts_;
   std::vector<uint32_t> rank_counts_;
   std::vector<uint32_t> job_counts_;

@@ -53,9 +53,11 @@ JobCoordinator::JobCoordinator(ControlTree& tree, JobTable& job_table, Ports por
 }
 
 void JobCoordinator::add_vote_handlers() {
+  tree_.reducer.set_merge_function<wire::JobPreparedT>(&merge_prepared_votes);
   tree_.reducer.set_merge_function<wire::JobDrainedT>(&merge_drained_votes);
   auto& votes = tree_.reducer.get_dispatcher();
-  votes.add_handler<wire::JobPrepared>([this](const VoteKey& key, const wire::JobPrepared&) {
+  votes.add_handler<wire::JobPrepared>([this](const VoteKey& key, const wire::JobPrepared& total) {
+    if (Run* run = find_run(key.job_id)) run->rendezvous_port = total.rendezvous_port();
     ports_.run_before_start(key.job_id,
                             std::bind_front(&JobCoordinator::start_ranks, this, key.job_id,
                                             tree_.mesh.get_scheduler().get_time()));
@@ -103,7 +105,7 @@ void JobCoordinator::start_ranks(JobId job_id, TimePoint prepared_time) {
   // Either all nodes of a job start or none, which needs no agreement if it has only one.
   const IndexSet& nodes = run->job.map.get_all_nodes();
   tree_.announcer.announce_frame(
-      nodes, make_frame(wire::StartJobT{.job_id = job_id}),
+      nodes, make_frame(wire::StartJobT{.job_id = job_id, .rendezvous_port = run->rendezvous_port}),
       nodes.size() == 1 ? Durability::kDurableWithNextCommit : Durability::kDurableInGroupCommit);
   run->sync_points.start_series(run->preparation_time);
   if (!std::exchange(has_prepared_job_, true)) ports_.on_job_prepared();
@@ -352,6 +354,7 @@ void JobCoordinator::confirm_exit(NodeIndex node) {
 
 // No rank runs, and the node that has refused the job will not vote on its end.
 void JobCoordinator::handle_refusal(NodeIndex origin, const wire::JobRefusedT& refusal) {
+  ports_.on_refusal(origin, refusal);
   Run* run = find_run(refusal.job_id);
   if (run == nullptr || (!run->awaits_prepared_vote() && run->phase != Phase::kEnding)) return;
   if (run->failures.empty()) run->result.node_job_capacity = refusal.max_load;

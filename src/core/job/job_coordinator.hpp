@@ -38,6 +38,9 @@ class JobCoordinator {
     // result.
     std::function<void(JobId, const IndexSet& cause_nodes)> on_ranks_exited =
         [](JobId, const IndexSet&) {};
+    // Precedes the run's result, unless another node's refusal has ended the run.
+    std::function<void(NodeIndex, const wire::JobRefusedT&)> on_refusal =
+        [](NodeIndex, const wire::JobRefusedT&) {};
     // The job's launcher has not consumed all output, which its nodes therefore wait for.
     std::function<bool(JobId)> is_output_pending = [](JobId) { return false; };
     // Dead nodes that have not crashed, as far as this root knows. Their ranks run until their
@@ -143,6 +146,7 @@ class JobCoordinator {
     bool has_recent_output = false;
     TimePoint creation_time;                   // of its record
     std::optional<Duration> preparation_time;  // from then until the JobPrepared vote
+    uint16_t rendezvous_port = 0;              // of that vote
     bool is_output_discarded = false;
     bool has_recent_core_dump = false;
     IndexSet nodes_with_file_output;  // have sent FileOutputPending during this end timeout

@@ -36,6 +36,9 @@ wire::Statistics combine_statistics(const wire::Statistics& left, const wire::St
           combine(left.peak_memory_bytes(), right.peak_memory_bytes())};
 }
 
+inline void merge_prepared_votes(wire::JobPreparedT& total, const wire::JobPreparedT& vote) {
+  if (vote.rendezvous_port != 0) total.rendezvous_port = vote.rendezvous_port;
+}
 void merge_drained_votes(wire::JobDrainedT& total, const wire::JobDrainedT& vote);
 
 // The counters' growth since `baseline`, with the current peak memory.

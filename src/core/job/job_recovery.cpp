@@ -41,6 +41,7 @@ void JobCoordinator::save_record(Run& run) {
   record.failures = std::make_unique<wire::FailureRecordT>(run.failures.make_record());
   record.warnings = std::make_unique<wire::WarningRecordT>(run.warnings.make_record());
   if (run.preparation_time) record.preparation_time_us = run.preparation_time->count();
+  record.rendezvous_port = run.rendezvous_port;
   record.end_signal_number = run.end_signal_number;
   record.is_end_requested = run.is_end_requested;
   record.launch_timeout_us = run.launch_timeout.count();
@@ -97,6 +98,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
     run.preparation_time = Duration(*record.preparation_time_us);
     run.failures.set_sync_point(/*id=*/0, run.creation_time + *run.preparation_time);
   }
+  run.rendezvous_port = record.rendezvous_port;
   if (record.is_end_requested) limit_core_dumps(run);
   const auto repeat_spec = [&] {
     wire::JobSpecT spec = job->spec;
@@ -120,7 +122,8 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
       if (run.awaits_prepared_vote()) {
         repeat_spec();
       } else {
-        announce_frame(run, make_frame(wire::StartJobT{.job_id = job->id}));
+        announce_frame(run, make_frame(wire::StartJobT{.job_id = job->id,
+                                                       .rendezvous_port = run.rendezvous_port}));
       }
       break;
     case Phase::kRunning:

@@ -80,6 +80,7 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
   add_announcement_handler(&JobRunner::defer_end);
   add_announcement_handler(&JobRunner::end_job);
   add_announcement_handler(&JobRunner::remove_job);
+  tree.reducer.set_merge_function<wire::JobPreparedT>(&merge_prepared_votes);
   tree.reducer.set_merge_function<wire::JobDrainedT>(&merge_drained_votes);
   tree.announcer.get_relay_dispatcher().add_handler<wire::RemoveJobT>(
       [this](const wire::RemoveJobT& announcement) {
@@ -141,17 +142,31 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
     run.phase = Phase::kPrepared;
     run.prepared_time = tree_.mesh.get_scheduler().get_time();
     end_span(run, "prepare");
-    finish_launch_step(run, error, make_frame(wire::JobPreparedT{}));
+    if (error && error->shortage) {
+      tree_.reporter.send_report(
+          make_frame(wire::JobRefusedT{.job_id = run.job.id,
+                                       .max_load = UINT32_MAX,
+                                       .reason = error->reason,
+                                       .resource_class = run.job.spec.resource_class,
+                                       .shortage_kind = error->shortage->kind,
+                                       .max_rank_count = error->shortage->max_rank_count}));
+      return;
+    }
+    const wire::JobPreparedT vote{.rendezvous_port = host_->get_rendezvous_port(run.job.id)};
+    finish_launch_step(run, error, make_frame(vote));
   });
 }
 
-void JobRunner::start_job(Run& run, const wire::StartJobT& /*announcement*/) {
+void JobRunner::start_job(Run& run, const wire::StartJobT& announcement) {
   if (run.phase >= Phase::kStarting) return;
   run.phase = Phase::kStarting;
   run.has_started_ranks = true;
   tree_.reducer.retire_votes(get_job_vote_key(run.job.id));
   start_span(run);
   if (start_handler_) start_handler_();
+  if (announcement.rendezvous_port != 0) {
+    host_->set_rendezvous_port(run.job, announcement.rendezvous_port);
+  }
   host_->start_ranks(run.job, [this, &run](const std::optional<LaunchError>& error) {
     run.phase = std::max(run.phase, Phase::kRunning);
     end_span(run, "start ranks");

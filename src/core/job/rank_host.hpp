@@ -9,13 +9,21 @@
 
 #include "core/job/job_table.hpp"
 #include "wire/bytes.hpp"
+#include "wire/job_generated.h"
 #include "wire/rank_status_generated.h"
 
 namespace banyan {
 
+// As in wire::JobRefused.
+struct RankShortage {
+  wire::ShortageKind kind;
+  uint32_t max_rank_count;
+};
+
 struct LaunchError {
   int exit_status;     // kLaunchFailureStatus, kNotExecutableStatus or kNotFoundStatus
   std::string reason;  // without the host, which the root adds
+  std::optional<RankShortage> shortage;  // only from prepare_job; the queue places the job again
 };
 
 struct RankExit {
@@ -89,6 +97,10 @@ class RankHost {
   virtual ~RankHost() = default;
   // Checks the programs and the working directory. Executes nothing.
   virtual void prepare_job(const Job& job, Completion completion) = 0;
+  // After prepare_job: the port that rank 0's node has reserved for JobSpec.framework, or else 0.
+  virtual uint16_t get_rendezvous_port(JobId /*job_id*/) { return 0; }
+  // Before start_ranks, on every node of a job that has such a port.
+  virtual void set_rendezvous_port(const Job& /*job*/, uint16_t /*port*/) {}
   // Completes when every local rank has been executed, or at the first failure.
   virtual void start_ranks(const Job& job, Completion completion) = 0;
   // Also applies to ranks that start_ranks has not reached yet. Spares core dumps.

@@ -226,6 +226,10 @@ class Daemon {
     rank_host_.emplace(process_.context, node_->job_runner, self);
     rank_host_->set_machine_node_count(table->count_machine_nodes(self));
     rank_host_->set_node_environment(std::move(node_environment_));
+    rank_host_->set_address_source([this](NodeIndex node) {
+      return process_.bootstrap->get_network().select_address(
+          process_.mesh->get_node_table().get_entry(node).endpoint);
+    });
     rank_host_->set_file_broadcaster(file_broadcaster_.emplace(*node_));
     rank_host_->add_front_end(*sessions_);
     rank_host_->add_front_end(

@@ -4,44 +4,15 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <ranges>
 #include <stdexcept>
 
 #include "core/base/listed_indexes.hpp"
+#include "daemon/rank_environment/gpu_devices.hpp"
 #include "os/io/abstract_name.hpp"
 #include "os/process/environment.hpp"
 
 namespace banyan {
 namespace {
-
-struct GpuList {
-  std::string_view variable_name;
-  std::vector<std::string> gpus;  // indexes or UUIDs
-  bool is_explicit = false;
-};
-
-// The lists to divide, which have equal lengths: the user's if there are any, else the scheduler's.
-std::vector<GpuList> find_gpu_lists(const wire::ProgramT& program,
-                                    std::span<const std::string> job_environment,
-                                    std::span<const std::string> explicit_variable_names) {
-  std::vector<GpuList> lists;
-  for (const std::string_view name : os::kGpuListVariables) {
-    const auto own_value = os::find_variable(program.environment, name);
-    const auto value = own_value ? own_value : os::find_variable(job_environment, name);
-    if (!value) continue;
-    lists.push_back(
-        {name, {}, own_value || std::ranges::count(explicit_variable_names, name) != 0});
-    for (const auto gpu : std::views::split(*value, ',')) {
-      std::ranges::copy(gpu, std::back_inserter(lists.back().gpus.emplace_back()));
-    }
-  }
-  if (lists.empty()) return lists;
-  const GpuList reference = std::ranges::max(lists, {}, &GpuList::is_explicit);
-  std::erase_if(lists, [&](const GpuList& list) {
-    return list.is_explicit != reference.is_explicit || list.gpus.size() != reference.gpus.size();
-  });
-  return lists;
-}
 
 // A number names an entry of `list`, or the index of a UUID.
 std::vector<size_t> find_listed_gpus(const IndexSet& numbers, const GpuList& list) {
@@ -58,72 +29,211 @@ std::vector<size_t> find_listed_gpus(const IndexSet& numbers, const GpuList& lis
   return indexes;
 }
 
+std::string get_job_marker(JobId job_id) { return fmt::format("job {}", job_id); }
+
+// How many of the ranks could have their GPUs.
+uint32_t count_fitting_ranks(std::span<const GpuDemand> demands,
+                             const std::function<bool(const std::string&)>& is_usable) {
+  size_t gpu_count = 0;
+  for (const auto& indexes : select_gpus(demands, is_usable)) gpu_count += indexes.size();
+  return gpu_count / demands.front().gpu_count;
+}
+
 }  // namespace
 
-void GpuAssignment::add_program(const wire::ProgramT& program, const IndexSet& ranks,
-                                const IndexSet& local_ranks,
-                                std::span<const std::string> job_environment,
-                                std::span<const std::string> explicit_variable_names) {
-  if (!program.gpu_binding) return;
-  const std::vector<GpuList> lists =
-      find_gpu_lists(program, job_environment, explicit_variable_names);
-  if (lists.empty()) {
-    warning_ = "ranks are not bound to GPUs: they have no list such as CUDA_VISIBLE_DEVICES";
+GpuAssignment::GpuAssignment(const Job& job, std::span<const std::string> job_environment)
+    : job_id_(job.id),
+      parent_job_id_(job.spec.parent_job_id),
+      is_in_slurm_job_(!job.spec.slurm_job_id.empty()) {
+  for (const auto& program : job.spec.programs) {
+    if (!program->gpu_binding) continue;
+    const IndexSet ranks = IndexSet::from_wire(program->ranks) & job.local_ranks;
+    if (ranks.empty()) continue;
+    for (const Rank rank : ranks.to_vector()) {
+      const uint32_t local_rank = (job.local_ranks & IndexSet({0, rank})).size();
+      ranks_.try_emplace(rank, BoundRank{programs_.size(), local_rank});
+    }
+    programs_.push_back({*program->gpu_binding, find_gpu_lists(*program, job_environment,
+                                                               job.spec.explicit_variable_names)});
+  }
+  if (programs_.empty()) return;
+  // With Slurm's ConstrainDevices, each job numbers its GPUs from 0.
+  scope_ = fmt::format("{}/{}", os::find_variable(job_environment, "SLURM_JOB_ID").value_or(""),
+                       os::find_variable(job_environment, "SLURMD_NODENAME").value_or(""));
+}
+
+void GpuAssignment::assign_gpus(std::span<const std::vector<uint32_t>> cpu_masks) {
+  if (programs_.empty()) return;
+  for (Program& program : programs_) find_candidates(program, !cpu_masks.empty());
+  // Two jobs must not each reserve a part of what they need.
+  const os::FileDescriptor lock = os::lock_abstract_name("banyan/gpu/lock");
+  if (programs_.front().binding.is_exclusive) {
+    reserve_exclusive_gpus(cpu_masks);
     return;
   }
-  if (lists.front().gpus.empty()) return;
-  // With Slurm's ConstrainDevices, each job numbers its GPUs from 0.
-  const std::string scope =
-      fmt::format("{}/{}", os::find_variable(job_environment, "SLURM_JOB_ID").value_or(""),
-                  os::find_variable(job_environment, "SLURMD_NODENAME").value_or(""));
-  const std::vector<IndexSet> entries = unpack_listed_indexes(program.gpu_binding->listed_gpus);
-  for (const Rank rank : ranks.to_vector()) {
-    const uint32_t local_rank = (local_ranks & IndexSet({0, rank})).size();
-    const std::vector<size_t> indexes =
-        entries.empty() ? reserve_gpus(*program.gpu_binding, lists.front().gpus, scope)
-                        : find_listed_gpus(entries[local_rank % entries.size()], lists.front());
-    for (const GpuList& list : lists) {
-      const auto gpus =
-          std::views::transform(indexes, [&](size_t index) { return list.gpus[index]; });
-      const std::string value = fmt::format("{}", fmt::join(gpus.begin(), gpus.end(), ","));
-      rank_variables_[rank].push_back(fmt::format("{}={}", list.variable_name, value));
-      // Tells a launcher in the rank that the list is not the user's, and valid on this node only.
-      if (!list.is_explicit) {
-        os::set_variable(rank_variables_[rank], "BANYAN_ASSIGNED_GPUS=" + value);
-      }
+  for (auto& [rank, bound] : ranks_) {
+    const Program& program = programs_[bound.program_index];
+    if (program.lists.empty()) {
+      warning_ = "ranks are not bound to GPUs: they have no list such as CUDA_VISIBLE_DEVICES";
     }
+    if (program.candidates.empty()) continue;
+    const std::vector<IndexSet> entries = unpack_listed_indexes(program.binding.listed_gpus);
+    bound.gpu_indexes =
+        entries.empty()
+            ? reserve_shared_gpus(program)
+            : find_listed_gpus(entries[bound.local_rank % entries.size()], program.lists.front());
   }
 }
 
-std::vector<size_t> GpuAssignment::reserve_gpus(const wire::GpuBindingT& binding,
-                                                std::span<const std::string> gpus,
-                                                const std::string& scope) {
+void GpuAssignment::find_candidates(Program& program, bool has_bound_cpus) const {
+  const bool is_exclusive = program.binding.is_exclusive;
+  // Without a list, a Slurm job has no GPUs on this node.
+  if (is_exclusive && program.lists.empty() && !is_in_slurm_job_) {
+    if (GpuList list = discover_gpu_list(); !list.gpus.empty()) program.lists = {std::move(list)};
+  }
+  if (program.lists.empty()) return;
+  const GpuList& list = program.lists.front();
+  for (const std::string& entry : list.gpus) {
+    GpuCandidate& candidate = program.candidates.emplace_back(GpuCandidate{entry});
+    const bool is_uuid = entry.starts_with("GPU-");
+    if (!is_exclusive || (!is_uuid && !has_bound_cpus)) continue;
+    const GpuDevice* device = find_gpu_device(list_gpu_devices(), list.variable_name, entry);
+    if (device == nullptr) continue;
+    if (is_uuid) candidate.key = std::to_string(device->index);
+    candidate.near_cpus = device->near_cpus;
+  }
+}
+
+void GpuAssignment::reserve_exclusive_gpus(std::span<const std::vector<uint32_t>> cpu_masks) {
+  std::vector<GpuDemand> demands;
+  for (const auto& [rank, bound] : ranks_) {
+    const Program& program = programs_[bound.program_index];
+    demands.push_back({program.candidates, program.binding.gpus_per_rank});
+    if (cpu_masks.empty()) continue;
+    for (const uint32_t number : cpu_masks[bound.local_rank]) demands.back().cpus.insert(number);
+  }
+  auto selections = select_gpus(demands, [this](const std::string& key) {
+    return reserve_name(get_reservation_name(key, "0")) &&
+           reserve_name(get_reservation_name(key, get_job_marker(job_id_)));
+  });
+  auto selection = selections.begin();
+  for (auto& [rank, bound] : ranks_) {
+    bound.gpu_indexes = std::move(*selection++);
+    if (bound.gpu_indexes.size() == demands.front().gpu_count) continue;
+    reservations_.clear();
+    report_shortage(demands);
+  }
+}
+
+void GpuAssignment::report_shortage(std::span<const GpuDemand> demands) const {
+  const auto find_holder = [this](const std::string& key, std::string_view use) {
+    return Reservation::find_holder(get_reservation_name(key, use));
+  };
+  const size_t rank_count = demands.size();
+  const std::string prefix =
+      fmt::format("{} rank(s) need {} GPU(s) each, but ", rank_count, demands.front().gpu_count);
+  const uint32_t capacity = count_fitting_ranks(demands, [](const auto&) { return true; });
+  if (capacity < rank_count) {
+    const auto& lists = programs_.front().lists;
+    const char* absence =
+        is_in_slurm_job_ ? "the Slurm job has no GPU list there" : "the node has none";
+    throw ShortageError(
+        {wire::ShortageKind::Permanent, capacity},
+        prefix + (lists.empty() ? absence
+                                : fmt::format("they may use only {}={}", lists[0].variable_name,
+                                              fmt::join(lists[0].gpus, ","))));
+  }
+  const auto is_released_without_job = [&](const std::string& key) {
+    return find_holder(key, get_job_marker(job_id_)) == Holder::kNone &&
+           find_holder(key, get_job_marker(parent_job_id_)) == Holder::kNone;
+  };
+  if (count_fitting_ranks(demands, is_released_without_job) < rank_count) {
+    throw std::runtime_error(
+        prefix +
+        "the job's other nodes on this machine, or the job that has launched it, hold them");
+  }
+  const uint32_t free_count = count_fitting_ranks(
+      demands, [&](const std::string& key) { return find_holder(key, "0") == Holder::kNone; });
+  const bool has_other_holder = std::ranges::any_of(programs_, [&](const Program& program) {
+    return std::ranges::any_of(program.candidates, [&](const GpuCandidate& candidate) {
+      return find_holder(candidate.key, "0") == Holder::kOtherProcess;
+    });
+  });
+  // A holder may have ended since the selection.
+  throw ShortageError(
+      {has_other_holder ? wire::ShortageKind::OtherProcess : wire::ShortageKind::OwnJobs,
+       std::min<uint32_t>(free_count, rank_count - 1)},
+      prefix + "other jobs hold them");
+}
+
+std::vector<size_t> GpuAssignment::reserve_shared_gpus(const Program& program) {
+  const wire::GpuBindingT& binding = program.binding;
+  const size_t gpu_count = program.candidates.size();
   std::vector<size_t> indexes;
-  for (size_t index = 0; index < gpus.size() && indexes.size() < binding.gpus_per_rank; ++index) {
+  for (size_t index = 0; index < gpu_count && indexes.size() < binding.gpus_per_rank; ++index) {
     for (uint32_t use = 0; use < binding.ranks_per_gpu; ++use) {
-      const std::string key = fmt::format("{}/{}/{}", scope, gpus[index], use);
-      if (reservations_.contains(key)) continue;
-      os::FileDescriptor reservation =
-          os::bind_abstract_name(fmt::format("banyan/gpu/{:x}", XXH64(key.data(), key.size(), 0)));
-      if (!reservation) continue;
-      reservations_.emplace(key, std::move(reservation));
-      indexes.push_back(index);
-      break;
+      if (reserve_name(get_reservation_name(program.candidates[index].key, std::to_string(use)))) {
+        indexes.push_back(index);
+        break;
+      }
     }
   }
   if (indexes.size() < binding.gpus_per_rank) {
     warning_ = "ranks share GPUs, or have fewer than their binding requests: too few are free";
   }
-  while (indexes.size() < std::min<size_t>(binding.gpus_per_rank, gpus.size())) {
-    const size_t index = shared_use_count_++ % gpus.size();
+  while (indexes.size() < std::min<size_t>(binding.gpus_per_rank, gpu_count)) {
+    const size_t index = shared_use_count_++ % gpu_count;
     if (std::ranges::count(indexes, index) == 0) indexes.push_back(index);
   }
   return indexes;
 }
 
+std::string GpuAssignment::get_reservation_name(const std::string& key,
+                                                std::string_view use) const {
+  const std::string text = fmt::format("{}/{}/{}", scope_, key, use);
+  return fmt::format("banyan/gpu/{:x}", XXH64(text.data(), text.size(), 0));
+}
+
+bool GpuAssignment::reserve_name(const std::string& name) {
+  auto reservation = Reservation::acquire(name);
+  if (reservation) reservations_.push_back(std::move(*reservation));
+  return reservation.has_value();
+}
+
+std::vector<const GpuAssignment::BoundRank*> GpuAssignment::list_visible_ranks(
+    const BoundRank& rank) const {
+  if (!programs_[rank.program_index].binding.shows_job_gpus) return {&rank};
+  std::vector<const BoundRank*> ranks;
+  for (const auto& [number, bound] : ranks_) ranks.push_back(&bound);
+  return ranks;
+}
+
+IndexSet GpuAssignment::get_own_devices(Rank rank) const {
+  const auto entry = ranks_.find(rank);
+  if (entry == ranks_.end() || entry->second.gpu_indexes.empty()) return {};
+  const BoundRank& bound = entry->second;
+  const uint32_t count = bound.gpu_indexes.size();
+  const bool shows_job_gpus = programs_[bound.program_index].binding.shows_job_gpus;
+  const uint32_t first = shows_job_gpus ? bound.local_rank * count : 0;
+  return IndexSet({first, first + count});
+}
+
 void GpuAssignment::append_rank_variables(Rank rank, std::vector<std::string>& environment) const {
-  if (const auto entry = rank_variables_.find(rank); entry != rank_variables_.end()) {
-    environment.insert(environment.end(), entry->second.begin(), entry->second.end());
+  const auto entry = ranks_.find(rank);
+  if (entry == ranks_.end() || entry->second.gpu_indexes.empty()) return;
+  for (const GpuList& list : programs_[entry->second.program_index].lists) {
+    std::vector<std::string_view> gpus;
+    for (const BoundRank* visible : list_visible_ranks(entry->second)) {
+      const auto& lists = programs_[visible->program_index].lists;
+      const auto own_list = std::ranges::find(lists, list.variable_name, &GpuList::variable_name);
+      if (own_list == lists.end()) continue;
+      for (const size_t index : visible->gpu_indexes) gpus.emplace_back(own_list->gpus[index]);
+    }
+    const std::string value = fmt::format("{}", fmt::join(gpus, ","));
+    environment.push_back(fmt::format("{}={}", list.variable_name, value));
+    if (!list.order_variable.empty()) environment.emplace_back(list.order_variable);
+    // Tells a launcher in the rank that the list is not the user's, and valid on this node only.
+    if (!list.is_explicit) os::set_variable(environment, "BANYAN_ASSIGNED_GPUS=" + value);
   }
 }
 

@@ -1,38 +1,60 @@
 // Gives ranks their own part of the GPU lists that their environment has on a node. Jobs that share
-// the node get disjoint parts, by one reservation per use of a GPU (os/io/abstract_name.hpp).
+// the node get disjoint parts, by one Reservation per use of a GPU.
 #pragma once
 
 #include <map>
-#include <span>
-#include <string>
-#include <vector>
 
-#include "core/base/index_set.hpp"
-#include "core/base/types.hpp"
-#include "os/io/file_descriptor.hpp"
-#include "wire/job_spec_generated.h"
+#include "core/job/job_table.hpp"
+#include "daemon/rank_environment/gpu_lists.hpp"
+#include "daemon/rank_environment/gpu_selection.hpp"
+#include "daemon/rank_environment/reservation.hpp"
 
 namespace banyan {
 
 class GpuAssignment {
  public:
-  // Binds the local `ranks` of `program`, if it has a gpu_binding. The first of `local_ranks` takes
-  // the first entry of listed_gpus. Throws std::runtime_error if the node lacks a listed GPU.
-  void add_program(const wire::ProgramT& program, const IndexSet& ranks,
-                   const IndexSet& local_ranks, std::span<const std::string> job_environment,
-                   std::span<const std::string> explicit_variable_names);
+  // Does not refer to its arguments afterwards.
+  GpuAssignment(const Job& job, std::span<const std::string> job_environment);
+
+  // Binds the local ranks whose programs have a gpu_binding. cpu_masks is indexed by local rank, or
+  // empty. May block. Throws ShortageError or std::runtime_error.
+  void assign_gpus(std::span<const std::vector<uint32_t>> cpu_masks);
   // Empty if every rank has the GPUs that it should have.
   const std::string& get_warning() const { return warning_; }
   void append_rank_variables(Rank rank, std::vector<std::string>& environment) const;
+  // The indexes of its own GPUs in the lists that `rank` gets; empty if it is not bound.
+  IndexSet get_own_devices(Rank rank) const;
   void release_gpus() { reservations_.clear(); }
 
  private:
-  // Returns indexes into `gpus`. `scope` identifies the numbering of the GPUs.
-  std::vector<size_t> reserve_gpus(const wire::GpuBindingT& binding,
-                                   std::span<const std::string> gpus, const std::string& scope);
+  struct Program {
+    wire::GpuBindingT binding;
+    std::vector<GpuList> lists;
+    std::vector<GpuCandidate> candidates;  // for the entries of `lists`
+  };
+  struct BoundRank {
+    size_t program_index = 0;
+    uint32_t local_rank = 0;
+    std::vector<size_t> gpu_indexes;  // in its program's lists
+  };
 
-  std::map<Rank, std::vector<std::string>> rank_variables_;
-  std::map<std::string, os::FileDescriptor> reservations_;
+  void find_candidates(Program& program, bool has_bound_cpus) const;
+  void reserve_exclusive_gpus(std::span<const std::vector<uint32_t>> cpu_masks);
+  [[noreturn]] void report_shortage(std::span<const GpuDemand> demands) const;
+  std::vector<size_t> reserve_shared_gpus(const Program& program);
+  // `use` is the index of a rank that shares the GPU, or marks the holder's job.
+  std::string get_reservation_name(const std::string& key, std::string_view use) const;
+  bool reserve_name(const std::string& name);
+  // The ranks whose GPUs `rank` sees.
+  std::vector<const BoundRank*> list_visible_ranks(const BoundRank& rank) const;
+
+  JobId job_id_;
+  JobId parent_job_id_;
+  bool is_in_slurm_job_;
+  std::string scope_;  // identifies the numbering of the GPUs
+  std::vector<Program> programs_;
+  std::map<Rank, BoundRank> ranks_;
+  std::vector<Reservation> reservations_;
   size_t shared_use_count_ = 0;  // of GPUs that ranks have got without a reservation
   std::string warning_;
 };

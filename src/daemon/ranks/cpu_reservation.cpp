@@ -2,36 +2,16 @@
 
 #include <fmt/format.h>
 
-#include <csignal>
-#include <filesystem>
 #include <sstream>
 
+#include "daemon/rank_environment/hwloc_command.hpp"
 #include "os/io/abstract_name.hpp"
-#include "os/io/installed_files.hpp"
-#include "os/io/io.hpp"
-#include "os/process/environment.hpp"
-#include "os/process/process.hpp"
 
 namespace banyan {
 namespace {
 
-constexpr const char* kHelperName = "banyan-hwloc";
-
 std::vector<HardwareThread> read_topology() {
-  const std::string path = os::get_helper_directory() / kHelperName;
-  os::Pipe pipe = os::create_pipe();
-  os::Process helper = os::spawn_process({.executable = path,
-                                          .arguments = {path},
-                                          .environment = os::get_environment(),
-                                          .descriptors = {{pipe.write_end.get(), STDOUT_FILENO}},
-                                          .parent_death_signal = SIGKILL});
-  pipe.write_end.reset();
-  std::istringstream lines(os::read_to_end(pipe.read_end.get()));
-  if (const os::ProcessExit exit = helper.wait_for_exit();
-      exit.exit_code != 0 || exit.signal_number != 0) {
-    throw std::runtime_error(fmt::format("{} failed with exit code {}, signal {}", path,
-                                         exit.exit_code, exit.signal_number));
-  }
+  std::istringstream lines(run_hwloc_command({}));
   std::vector<HardwareThread> topology;
   for (HardwareThread thread; lines >> thread.cpu_number >> thread.core_index >>
                               thread.l3_cache_index >> thread.numa_index >> thread.socket_index;) {
@@ -40,8 +20,8 @@ std::vector<HardwareThread> read_topology() {
   return topology;
 }
 
-os::FileDescriptor reserve_cpu(uint32_t cpu_number) {
-  return os::bind_abstract_name(fmt::format("banyan/cpu/{}", cpu_number));
+std::string get_reservation_name(uint32_t cpu_number) {
+  return fmt::format("banyan/cpu/{}", cpu_number);
 }
 
 }  // namespace
@@ -52,13 +32,24 @@ std::optional<CpuReservation> reserve_cpus(const wire::BindingT& binding,
   // Serializes assignments, so that each gets adjacent CPUs.
   const os::FileDescriptor lock = os::lock_abstract_name("banyan/cpu/lock");
   const auto is_free = [](uint32_t cpu_number) {
-    return static_cast<bool>(reserve_cpu(cpu_number));
+    return Reservation::find_holder(get_reservation_name(cpu_number)) == Holder::kNone;
   };
   auto assignment = assign_cpus(topology, is_free, binding, cpu_counts);
+  const auto is_free_on_idle_node = [](uint32_t cpu_number) {
+    return Reservation::find_holder(get_reservation_name(cpu_number)) != Holder::kOtherProcess;
+  };
+  if (!assignment && binding.waits_for_cpus &&
+      assign_cpus(topology, is_free_on_idle_node, binding, cpu_counts)) {
+    throw ShortageError({wire::ShortageKind::OwnJobs, static_cast<uint32_t>(cpu_counts.size() - 1)},
+                        fmt::format("{} rank(s) need CPUs of their own, but other jobs hold them",
+                                    cpu_counts.size()));
+  }
   if (!assignment) return std::nullopt;
   CpuReservation reservation{.rank_masks = std::move(assignment->rank_masks)};
   for (const uint32_t cpu_number : assignment->reserved_cpus) {
-    if (!reservation.sockets.emplace_back(reserve_cpu(cpu_number))) return std::nullopt;
+    auto cpu = Reservation::acquire(get_reservation_name(cpu_number));
+    if (!cpu) return std::nullopt;
+    reservation.cpus.push_back(std::move(*cpu));
   }
   return reservation;
 }

@@ -1,23 +1,22 @@
-// Keeps the bound ranks of all daemons on a machine on disjoint CPUs. A reservation is a bound
-// abstract Unix socket per CPU: it needs no shared file, and the kernel releases it with its owner.
+// Keeps the bound ranks of all daemons on a machine on disjoint CPUs.
 #pragma once
 
 #include <span>
 #include <string>
 
 #include "core/base/types.hpp"
+#include "daemon/rank_environment/reservation.hpp"
 #include "daemon/ranks/cpu_assignment.hpp"
-#include "os/io/file_descriptor.hpp"
 
 namespace banyan {
 
 struct CpuReservation {
   std::vector<CpuList> rank_masks;
-  std::vector<os::FileDescriptor> sockets;
+  std::vector<Reservation> cpus;
 };
 
 // Runs banyan-hwloc and blocks. Returns nullopt if too few CPUs are free. Throws
-// std::runtime_error.
+// std::runtime_error, or ShortageError if the job should wait for this daemon's other jobs.
 std::optional<CpuReservation> reserve_cpus(const wire::BindingT& binding,
                                            const std::vector<uint32_t>& cpu_counts);
 

@@ -60,6 +60,8 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   // Before prepare_job. The directory is removed when the job is drained.
   void use_broadcast_files(std::shared_ptr<FileBroadcaster::Directory> directory);
   void prepare_job(RankHost::Completion completion);
+  // Once prepare_job has completed.
+  RankSpawner& get_spawner() { return *spawner_; }
   void start_ranks(RankHost::Completion completion, bool uses_idle_policy);
   void signal_ranks(int signal_number);
   void end_ranks(int signal_number);

@@ -49,6 +49,17 @@ void ProcessRankHost::prepare_job(const Job& job, Completion completion) {
       });
 }
 
+uint16_t ProcessRankHost::get_rendezvous_port(JobId job_id) {
+  const auto processes = find_job(job_id);
+  return processes ? processes->get_spawner().get_reserved_port() : 0;
+}
+
+void ProcessRankHost::set_rendezvous_port(const Job& job, uint16_t port) {
+  if (const auto processes = find_job(job.id)) {
+    processes->get_spawner().set_rendezvous({get_node_address_(job.map.get_node(0)), port});
+  }
+}
+
 void ProcessRankHost::start_ranks(const Job& job, Completion completion) {
   become_reaper();
   if (context_->active_tags->empty()) context_->out_of_memory_watch.start_sampling();

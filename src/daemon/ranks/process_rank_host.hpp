@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/io_context.hpp>
+#include <asio/ip/address.hpp>
 #include <asio/signal_set.hpp>
 #include <asio/steady_timer.hpp>
 #include <csignal>
@@ -34,6 +35,10 @@ class ProcessRankHost : public RankHost {
   // The number of nodes on this machine, this one included.
   void set_machine_node_count(uint32_t node_count);
   void set_node_environment(NodeEnvironment environment);
+  // Required for a job with a framework.
+  void set_address_source(std::function<asio::ip::address(NodeIndex)> get_node_address) {
+    get_node_address_ = std::move(get_node_address);
+  }
   // Required for a job with broadcast_files.
   void set_file_broadcaster(FileBroadcaster& broadcaster) { file_broadcaster_ = &broadcaster; }
 
@@ -43,6 +48,8 @@ class ProcessRankHost : public RankHost {
   void finish_output_files(std::function<void()> on_written);
 
   void prepare_job(const Job& job, Completion completion) override;
+  uint16_t get_rendezvous_port(JobId job_id) override;
+  void set_rendezvous_port(const Job& job, uint16_t port) override;
   // Requires a successful prepare_job.
   void start_ranks(const Job& job, Completion completion) override;
   void signal_ranks(JobId job_id, int signal_number) override;
@@ -70,6 +77,7 @@ class ProcessRankHost : public RankHost {
 
   std::unique_ptr<RankHostContext> context_;
   std::map<JobId, std::shared_ptr<JobProcesses>> jobs_;
+  std::function<asio::ip::address(NodeIndex)> get_node_address_;
   FileBroadcaster* file_broadcaster_ = nullptr;
   std::optional<asio::signal_set> child_signal_;
   struct sigaction child_signal_action_ {};

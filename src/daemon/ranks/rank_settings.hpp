@@ -24,7 +24,7 @@ class RankSettings {
     return cpu_reservation_ ? cpu_reservation_->rank_masks : std::span<const CpuList>();
   }
   void release_cpus() {
-    if (cpu_reservation_) cpu_reservation_->sockets.clear();
+    if (cpu_reservation_) cpu_reservation_->cpus.clear();
   }
 
  private:

@@ -76,9 +76,9 @@ RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_c
       output_(job, node),
       job_environment_(node_environment.make_job_environment(job.spec)),
       variables_(job, node, job_environment_),
-      local_ranks_(job.local_ranks),
-      explicit_variable_names_(job.spec.explicit_variable_names),
-      task_prolog_(job.spec.task_prolog) {
+      gpus_(job, job_environment_),
+      task_prolog_(job.spec.task_prolog),
+      needs_port_(job.spec.framework != wire::Framework::None && job.local_ranks.contains(0)) {
   for (const auto& program : job.spec.programs) {
     IndexSet ranks = IndexSet::from_wire(program->ranks) & ranks_without_program_;
     if (ranks.empty() || program->arguments.empty()) continue;
@@ -118,12 +118,14 @@ std::optional<LaunchError> RankSpawner::prepare_ranks() {
   }
   try {
     warnings_ = settings_.acquire_resources(cpu_counts_);
-    for (const Program& program : programs_) {
-      gpus_.add_program(program.spec, program.ranks, local_ranks_, job_environment_,
-                        explicit_variable_names_);
-    }
+    gpus_.assign_gpus(settings_.get_cpu_masks());
     if (!gpus_.get_warning().empty()) warnings_.push_back(gpus_.get_warning());
+    if (needs_port_) port_reservation_ = reserve_port();
     output_.create_files();
+  } catch (const ShortageError& error) {
+    warnings_.clear();
+    settings_.release_cpus();
+    return LaunchError{kLaunchFailureStatus, error.what(), error.shortage};
   } catch (const std::runtime_error& error) {
     return LaunchError{kLaunchFailureStatus, error.what()};
   }
@@ -223,7 +225,8 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
                              .nice_increment = nice_increment_,
                              .uses_batch_policy = nice_increment_ > 0,
                              .timer_slack = timer_slack_};
-  variables_.append_rank_variables(program.spec, rank, local_rank, options.environment);
+  variables_.append_rank_variables(program.spec, rank, local_rank, gpus_.get_own_devices(rank),
+                                   options.environment);
   gpus_.append_rank_variables(rank, options.environment);
   if (inheritance.standard_input) {
     options.descriptors.push_back({inheritance.standard_input->get(), STDIN_FILENO});

@@ -49,6 +49,9 @@ class RankSpawner {
   std::optional<LaunchError> prepare_ranks();
   // Those of prepare_ranks.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
+  // 0 unless the job has a framework and its rank 0 is local.
+  uint16_t get_reserved_port() const { return port_reservation_.port; }
+  void set_rendezvous(const Rendezvous& rendezvous) { variables_.set_rendezvous(rendezvous); }
   std::span<const CpuList> get_cpu_masks() const { return settings_.get_cpu_masks(); }
   // Also releases the GPUs. Call it once no rank runs.
   void release_cpus() {
@@ -93,10 +96,10 @@ class RankSpawner {
   std::vector<std::string> warnings_;
   std::vector<std::string> job_environment_;
   RankVariables variables_;
-  IndexSet local_ranks_;
-  std::vector<std::string> explicit_variable_names_;
   GpuAssignment gpus_;
   std::string task_prolog_;
+  bool needs_port_;
+  PortReservation port_reservation_;
   std::stop_source prolog_stop_source_;
 };
 

@@ -122,6 +122,7 @@ void RankVariables::append_shared_variables(const wire::ProgramT& program,
   append({"BANYAN_MEMBER_INDEX"}, job_.spec.member_index);
   append({kJobIdVariable}, job_.id);
   append({"BANYAN_DAEMON_PID"}, ::getpid());
+  append_framework_variables(program, environment);
   if (!is_in_slurm_job_) return;
   append({"SLURM_NNODES", "SLURM_STEP_NUM_NODES"}, job_.map.get_all_nodes().size());
   append({"SLURM_GTIDS"}, fmt::join(job_.local_ranks.to_vector(), ","));
@@ -130,14 +131,45 @@ void RankVariables::append_shared_variables(const wire::ProgramT& program,
   if (program.cpus_per_rank > 1) append({"SLURM_CPUS_PER_TASK"}, program.cpus_per_rank);
 }
 
+void RankVariables::append_framework_variables(const wire::ProgramT& program,
+                                               std::vector<std::string>& environment) const {
+  const auto append = [&](std::initializer_list<std::string_view> names, const auto& value) {
+    append_variables(names, fmt::to_string(value), program, environment);
+  };
+  const auto& [address, port] = rendezvous_;
+  if (job_.spec.framework == wire::Framework::Torch) {
+    append({"MASTER_ADDR"}, address.to_string());
+    append({"MASTER_PORT"}, port);
+    append({"WORLD_SIZE"}, job_.map.get_rank_count());
+    append({"LOCAL_WORLD_SIZE"}, job_.local_ranks.size());
+    append({"GROUP_RANK", "NODE_RANK"}, job_node_index_);
+    append({"GROUP_WORLD_SIZE"}, job_.map.get_all_nodes().size());
+  } else if (job_.spec.framework == wire::Framework::Jax) {
+    const std::string host =
+        address.is_v6() ? '[' + address.to_string() + ']' : address.to_string();
+    append({"JAX_COORDINATOR_ADDRESS"}, fmt::format("{}:{}", host, port));
+    // JAX has no variables for the rank and the size. If this one is set, it reads Open MPI's.
+    append({"OMPI_MCA_orte_hnp_uri"},
+           fmt::format("0.0;{}://{}:{}", address.is_v6() ? "tcp6" : "tcp", host, port));
+  }
+}
+
 void RankVariables::append_rank_variables(const wire::ProgramT& program, Rank rank,
-                                          uint32_t local_rank,
+                                          uint32_t local_rank, const IndexSet& own_devices,
                                           std::vector<std::string>& environment) const {
   append_variables({"BANYAN_RANK", "OMPI_COMM_WORLD_RANK", "SLURM_PROCID", "PALS_RANKID"},
                    std::to_string(rank), program, environment);
   append_variables({"BANYAN_LOCAL_RANK", "OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK",
                     "MPI_LOCALRANKID", "SLURM_LOCALID", "PALS_LOCAL_RANKID", "PMI_LOCAL_RANK"},
                    std::to_string(local_rank), program, environment);
+  if (job_.spec.framework == wire::Framework::Torch) {
+    append_variables({"RANK"}, std::to_string(rank), program, environment);
+    append_variables({"LOCAL_RANK"}, std::to_string(local_rank), program, environment);
+  } else if (job_.spec.framework == wire::Framework::Jax && !own_devices.empty()) {
+    // The default is the local rank.
+    append_variables({"JAX_LOCAL_DEVICE_IDS"},
+                     fmt::to_string(fmt::join(own_devices.to_vector(), ",")), program, environment);
+  }
 }
 
 void RankVariables::append_variables(std::initializer_list<std::string_view> names,

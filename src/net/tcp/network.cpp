@@ -169,9 +169,13 @@ void Network::hand_over_launch_link(LinkId link) {
       .adopt_incoming_link(state_->get_tcp_transport(Service::kLaunch), link);
 }
 
+Address Network::select_address(const Endpoint& endpoint) const {
+  if (!state_->address_cache) return asio::ip::address_v4::loopback();
+  return state_->address_cache->rank_addresses(get_addresses(endpoint)).addresses.front();
+}
+
 os::ExitMessage Network::make_exit_report(const Endpoint& endpoint, uint64_t incarnation) {
-  const auto ranking = state_->address_cache.value().rank_addresses(get_addresses(endpoint));
-  return net::make_exit_report(*state_->tls, state_->incarnation, ranking.addresses.front(),
+  return net::make_exit_report(*state_->tls, state_->incarnation, select_address(endpoint),
                                endpoint.port, incarnation);
 }
 

@@ -11,6 +11,7 @@
 
 #include <array>
 #include <asio/io_context.hpp>
+#include <asio/ip/address.hpp>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -69,6 +70,8 @@ class Network {
   // Whether the endpoint is a loopback address, and the machine had no other IPv4 address when
   // the port was opened.
   bool is_loopback_only() const;
+  // The address of the host of `endpoint` that a link would try first. Loopback with PairSockets.
+  asio::ip::address select_address(const Endpoint& endpoint) const;
   Transport& get_transport(Service service);
   // Only opens links, which reach the kMesh service of a backup. Returns nullptr with PairSockets.
   Transport* get_backup_transport();

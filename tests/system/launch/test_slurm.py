@@ -335,6 +335,16 @@ def test_ranks_get_the_gpus_that_the_job_and_the_user_select(banyan, slurm, tmp_
     assert lines == sorted([*bound_lines, "0: user 3", "1: user 2", "0: hidden ="])
 
 
+def test_exclusive_gpus_are_those_of_the_allocation(banyan, slurm, tmp_path):
+    run = f"{BANYAN} run -l --ppn 2 --gpus-per-rank"
+    script = (
+        f"{run} 1 sh -c 'echo $SLURMD_NODENAME $CUDA_VISIBLE_DEVICES'\n"
+        f"{run} 2 true 2>&1 | grep -c 'may use only CUDA_VISIBLE_DEVICES=0,1,2$'"
+    )
+    lines = slurm.run_batch_script(banyan, tmp_path, "-N2 --ntasks-per-node=2 --gres=gpu:3", script)
+    assert lines == ["0: nid01 0", "1", "1: nid01 1", "2: nid02 0", "3: nid02 1"]
+
+
 @pytest.mark.parametrize(("first", "last"), [("--nodes 1", ""), ("--hosts nid01", "--hosts nid01")])
 def test_concurrent_launches_take_free_slots(banyan, slurm, tmp_path, first, last):
     launches = [("a", f"{first} -n 2"), ("b", "--nodes 1 -n 2"), ("c", f"{last} -n 1")]

@@ -1,0 +1,13 @@
+#pragma once
+
+namespace banyan {
+
+// Prints one line for each GPU that this process may use, those of one runtime in its order:
+//
+//   LIST_VARIABLE UUID CPU_NUMBER...
+//
+// The UUID is - if it is unknown. The CPUs are the GPU's nearest. Exits, or returns the status of a
+// failure.
+int print_gpus();
+
+}  // namespace banyan

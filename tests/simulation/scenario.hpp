@@ -72,7 +72,7 @@ struct WorkloadOptions {
   uint32_t max_value_size = 64;
   uint32_t max_message_size = 256;
   bool has_collectives = false;  // fences are broadcasts and allreduces
-  bool has_only_puts = false;    // no rank sends, and every rank puts
+  bool has_only_puts = false;    // every rank puts, reads one value and sends nothing
   Duration max_compute_time{};
   Duration late_rank_delay{};  // of one rank, before the fences of the last round
 };

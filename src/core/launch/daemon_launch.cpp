@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/base/host_list_encoding.hpp"
+
 namespace banyan {
 namespace {
 
@@ -40,7 +42,8 @@ DaemonLaunch::DaemonLaunch(const LaunchPorts& ports, const NodeEntry& self,
   callback_frame_ = make_frame(callback);
   send_callback();
   if (const auto& assignment = ticket.expected_assignment) {
-    start_expected_subtree(slot_ + 1, assignment->hosts, get_callback_latency(*assignment));
+    start_expected_subtree(slot_ + 1, decode_host_list(assignment->hosts),
+                           get_callback_latency(*assignment));
   }
 }
 
@@ -167,7 +170,7 @@ void DaemonLaunch::handle_callback_reply(const Frame& frame) {
     return;
   }
   state_ = assignment->hosts.empty() ? State::kComplete : State::kSpawning;
-  start_subtree(slot_ + 1, std::move(assignment->hosts), get_callback_latency(*assignment));
+  start_subtree(slot_ + 1, decode_host_list(assignment->hosts), get_callback_latency(*assignment));
 }
 
 void DaemonLaunch::handle_commit(const Frame& frame) {

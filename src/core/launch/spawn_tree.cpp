@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/base/host_list_encoding.hpp"
 #include "core/launch/failure_message.hpp"
 #include "core/launch/host_name.hpp"
 
@@ -198,8 +199,8 @@ void SpawnTree::start_child(IndexRange subtree) {
 
 wire::AssignmentT SpawnTree::make_assignment(IndexRange subtree) const {
   wire::AssignmentT assignment;
-  assignment.hosts.assign(hosts_.begin() + (subtree.first + 1 - first_slot_),
-                          hosts_.begin() + (subtree.end - first_slot_));
+  assignment.hosts = encode_host_list(
+      std::span(hosts_).subspan(subtree.first + 1 - first_slot_, subtree.size() - 1));
   assignment.callback_latency_us = spawn_queue_->get_mean_callback_latency().count();
   return assignment;
 }

@@ -182,7 +182,8 @@ void SimulatedRank::read_values(const IndexSet& participants) {
       if (participants.contains(owner)) read_value(round, owner, {});
     }
   }
-  if (context_.scenario.is_streamed && rank_ % kRanksPerBusyReader == 0) {
+  if (context_.scenario.is_streamed && !context_.scenario.workload.has_only_puts &&
+      rank_ % kRanksPerBusyReader == 0) {
     read_in_sequence(participants & IndexSet({rank_ + 1, rank_ + 1 + kSequentialReadCount}));
   }
   complete_read();

@@ -1,0 +1,41 @@
+# What a bad host costs
+
+## Problem
+
+The target launch has 0.6% dead hosts and 2% that start up to 3 s late. Those should delay the commit by the delay of the slowest host that is kept, and at most
+0.5 s more. Simulated with agents and serial spawns of 50 ms, 16,000 nodes and 128 spares took 15.8 s instead of 0.7.
+
+## Causes and changes
+
+| Cause | Change |
+|---|---|
+| A daemon whose spawn was refused returned all of its hosts, and the root spawned each itself, ahead of its own subtrees. | It returns that host only. It returns all once three hosts have failed and it has started no other. The root spawns subtrees first. |
+| After a bad host, its neighbour got the same subtree. A rack of 64 dead hosts was tried in turn. | A run that has been released twice is halved. |
+| Each callback restarted the 0.8 s that the root waited for a hung host, so no slow host was ever replaced. | The wait starts once, when the spares suffice. It lasts two typical spawns, between 0.3 and 0.8 s. |
+| A callback waited 25 ms at each ancestor whose subtree had a hung host. | The 25 ms are the minimum between two reports. |
+| One slow host raised the mean latency, and so the time until the next child was overdue. | A sample counts with at most that timeout. |
+
+The changes were measured together. Milliseconds until the commit, simulated with a one-way delay of 0.5 ms, one seed per figure:
+
+| Launch | Healthy | Before | After | Slowest host that was kept |
+|---|---|---|---|---|
+| 2,000 nodes, 16 spares, 12 dead | 571 | 2,216; 1,865 | 1,041; 988 | |
+| The same, and 40 slow | 571 | 4,190 to 5,115 | 3,364 to 3,737 | 2,781 to 2,964 |
+| That, with 64 spawns at a time | 110 | 3,859; 3,883 | 3,082; 3,042 | 2,950; 2,922 |
+| 16,000 nodes, 128 spares, 96 dead, 320 slow | 725 | 15,820 | 3,791 | 2,991 |
+| 2,000 nodes, 64 adjacent hung hosts, six positions | 618 | 1,418 to 2,542 | 917 to 1,138 | |
+| The same, refusing | 618 | 1,418 to 42,916 | 917 to 1,240 | |
+| 200 nodes, 40 spares, 40 slow | | 3,886 | 1,310 | |
+
+Adjacent dead hosts still cost up to 0.62 s. At the target the slow hosts outnumber the spares that are left, so their 3 s remain.
+
+## Not built
+
+- **Reserving a host's further nodes for its first daemon**, or letting a late daemon take them over. It suits a slow machine with several nodes, but one hung node would then
+  cost up to 64 spares, and two adjacent slow nodes twice their delay. Real hosts have one node.
+- **Failing early without spares.** A login of 15 s works today. The root names the hosts after 4 s without a callback instead, and `--launch-timeout` still decides.
+
+## Spares on emulated nodes
+
+A spare takes the index of the node that it replaces, so it lies between the nodes of another machine. A stream made each such node a gateway, and the 128 spares of two
+machines would have held 8 times a machine's usual copies. They now join the preceding group. This was found by reading, and is checked only by the layout's test.

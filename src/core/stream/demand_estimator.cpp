@@ -1,12 +1,6 @@
 #include "core/stream/demand_estimator.hpp"
 
 namespace banyan {
-namespace {
-
-// With fewer, a transfer to all nodes would cost more than their readers' own pulls.
-bool has_quorum(uint32_t count, uint32_t sample_count) { return 4 * count >= sample_count; }
-
-}  // namespace
 
 DemandEstimator::DemandEstimator(ControlTree& tree, JobTable& job_table) : tree_(tree) {
   job_table.add_observer(*this);
@@ -24,7 +18,8 @@ void DemandEstimator::handle_sample(const wire::DemandSampleT& sample) {
                          IndexSet({0, tree_.mesh.get_node_table().get_node_count()});
   const uint32_t sample_count = get_sample_count(nodes.size());
   if (sample.level == wire::DemandLevel::Busy) {
-    if (has_quorum(++tally.busy_count, sample_count) && !std::exchange(tally.has_probe, true)) {
+    if (has_reader_quorum(++tally.busy_count, sample_count) &&
+        !std::exchange(tally.has_probe, true)) {
       tree_.announcer.announce_frame(nodes, make_frame(wire::DemandProbeT{.id = sample.id}),
                                      Durability::kTransient);
     }
@@ -38,8 +33,8 @@ void DemandEstimator::handle_sample(const wire::DemandSampleT& sample) {
     demand = {std::max(demand.miss_count(), sample.demand.miss_count()),
               std::max(demand.read_ahead_bytes(), sample.demand.read_ahead_bytes())};
   }
-  const bool needs_table = has_quorum(tally.heavy_count, sample_count);
-  if (!needs_table && has_quorum(sample_count - tally.light_count, sample_count)) return;
+  const bool needs_table = has_reader_quorum(tally.heavy_count, sample_count);
+  if (!needs_table && has_reader_quorum(sample_count - tally.light_count, sample_count)) return;
   tally.has_estimate = true;
   const wire::DemandEstimateT estimate{
       .id = sample.id, .demand = demand, .needs_table = needs_table};

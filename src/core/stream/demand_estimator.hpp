@@ -13,6 +13,10 @@ namespace banyan {
 
 // So many nodes of a stream have a sampled reader.
 constexpr uint32_t get_sample_count(uint32_t node_count) { return std::min(node_count, 32U); }
+// Whether `count` of total_count readers are so many that all nodes may need the table.
+constexpr bool has_reader_quorum(uint32_t count, uint32_t total_count) {
+  return 4 * count >= total_count;
+}
 
 class DemandEstimator : private JobObserver {
  public:

@@ -15,6 +15,7 @@ constexpr size_t kTablesPerBusyCost = 8;
 constexpr size_t kHeavyCostPercent = 75;
 // Below the 1 s by which silent nodes may delay a get.
 constexpr Duration kMinHoldTimeout = 700ms;
+constexpr Duration kMinProbeTimeout = 50ms;
 // A hold may take this multiple of the time in which the readers became busy, up to a limit.
 constexpr int kHoldTimeoutFactor = 2;
 constexpr Duration kMaxHoldTimeout = 2s;
@@ -63,35 +64,51 @@ void DemandSampler::set_fence_duration(Duration fence_duration) {
 bool DemandSampler::record_miss(Rank reader, const wire::ReaderDemand& demand, bool is_scanning,
                                 FetchCompletion& completion) {
   if (!first_miss_time_) first_miss_time_ = tree_.mesh.get_scheduler().get_time();
-  if (reader != sampled_reader_ || !plan_.can_store_table) return is_holding_;
+  if (!plan_.can_store_table || has_estimate_) return false;
+  const size_t cost_bytes = meter_.project_cost(demand);
+  const bool is_busy =
+      is_scanning || demand.miss_count() > busy_miss_count_ || cost_bytes >= busy_cost_bytes_;
+  if (is_busy) add_busy_reader(reader);
+  if (reader != sampled_reader_) return is_holding_;
   sampled_demand_ = demand;
   ++pending_miss_count_;
   completion = [this, completion = std::move(completion)](Status status) {
     --pending_miss_count_;
     completion(status);
   };
-  const size_t cost_bytes = meter_.project_cost(demand);
-  if (!is_scanning && demand.miss_count() <= busy_miss_count_ && cost_bytes < busy_cost_bytes_)
-    return false;
-  if (!std::exchange(has_reported_busy_, true)) report_sample(wire::DemandLevel::Busy);
+  if (is_busy && !std::exchange(has_reported_busy_, true)) report_sample(wire::DemandLevel::Busy);
   if (cost_bytes >= heavy_cost_bytes_) report_sample(wire::DemandLevel::Heavy);
   return false;
+}
+
+// The load of busy readers would delay the probe, so their node holds them in expectation of it.
+void DemandSampler::add_busy_reader(Rank reader) {
+  if (has_held_) return;
+  busy_readers_.insert(reader);
+  if (busy_readers_.size() > 1 && has_reader_quorum(busy_readers_.size(), reader_count_)) {
+    start_hold(kMinProbeTimeout, kMinHoldTimeout);
+  }
 }
 
 void DemandSampler::handle_probe() {
   if (sampled_reader_) schedule_idle_check();
   // A node's only reader is about as fast as a sampled one.
   if (reader_count_ == 1 || !plan_.can_store_table) return;
+  start_hold(kMinHoldTimeout, kMaxHoldTimeout);
+  long_hold_timer_.start(kLongHoldTime, callbacks_.on_long_hold);
+}
+
+void DemandSampler::start_hold(Duration min_timeout, Duration max_timeout) {
   const TimePoint now = tree_.mesh.get_scheduler().get_time();
   const Duration busy_time = now - first_miss_time_.value_or(now);
-  hold_timer_.start(std::clamp(kHoldTimeoutFactor * busy_time, kMinHoldTimeout, kMaxHoldTimeout),
+  hold_timer_.start(std::clamp(kHoldTimeoutFactor * busy_time, min_timeout, max_timeout),
                     [this] { release_misses(); });
-  long_hold_timer_.start(kLongHoldTime, callbacks_.on_long_hold);
-  is_holding_ = true;
-  callbacks_.on_hold_changed(true);
+  has_held_ = true;
+  if (!std::exchange(is_holding_, true)) callbacks_.on_hold_changed(true);
 }
 
 void DemandSampler::handle_estimate() {
+  has_estimate_ = true;
   sampled_reader_.reset();
   idle_timer_.cancel();
   release_misses();

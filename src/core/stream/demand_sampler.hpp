@@ -50,6 +50,8 @@ class DemandSampler {
   void handle_estimate();
 
  private:
+  void add_busy_reader(Rank reader);
+  void start_hold(Duration min_timeout, Duration max_timeout);
   void schedule_idle_check();
   void report_sample(wire::DemandLevel level);
   void release_misses();
@@ -66,7 +68,10 @@ class DemandSampler {
   wire::ReaderDemand sampled_demand_;
   uint32_t pending_miss_count_ = 0;  // of the sampled reader
   bool has_reported_busy_ = false;
+  IndexSet busy_readers_;  // until the first hold
   bool is_holding_ = false;
+  bool has_held_ = false;
+  bool has_estimate_ = false;
   std::vector<std::function<void()>> held_misses_;
   std::optional<TimePoint> first_miss_time_;
   Duration idle_interval_{};

@@ -37,6 +37,14 @@ IndexSet collect_owners(std::span<const wire::BlockRange> block_ranges) {
   return IndexSet::from_ranges(std::move(owners));
 }
 
+uint64_t find_max_range_bytes(std::span<const wire::BlockRange> block_ranges) {
+  uint64_t max_bytes = 0;
+  for (const wire::BlockRange& range : block_ranges) {
+    max_bytes = std::max(max_bytes, range.end_bytes() - range.begin_bytes());
+  }
+  return max_bytes;
+}
+
 }  // namespace
 
 FenceCoordinator::FenceCoordinator(ControlTree& tree, JobTable& job_table,
@@ -154,7 +162,8 @@ void FenceCoordinator::plan_transfer(OpenFence& fence, const wire::FenceEnterVot
   request.block_ranges = vote.block_ranges;
   request.table_size = vote.table_size;
   request.is_streamed = vote.can_stream && !owners.empty() &&
-                        should_stream(fence.job, table_bytes, fence.nodes, fence.participants);
+                        should_stream(fence.job, table_bytes, fence.nodes, fence.participants,
+                                      find_max_range_bytes(vote.block_ranges));
   fence.is_near_limit = table_bytes > vote.free_bytes / kFreeBytesPerTableByte;
   if (!request.is_streamed) return;
   request.owners = owners.to_wire();

@@ -75,9 +75,10 @@ FenceFaults& FenceFaults::operator|=(const FenceFaults& other) {
 }
 
 bool should_stream(const Job& job, uint64_t table_bytes, const IndexSet& nodes,
-                   const IndexSet& participants) {
+                   const IndexSet& participants, uint64_t max_contribution_bytes) {
   return job.spec.fence_data == wire::FenceData::Stream ||
-         is_streaming_cheaper(table_bytes, nodes.size(), participants.size());
+         is_streaming_cheaper(table_bytes, nodes.size(), participants.size(),
+                              max_contribution_bytes);
 }
 
 uint64_t get_fence_subject(const IndexSet& participants, RankInterface interface, uint64_t tag) {

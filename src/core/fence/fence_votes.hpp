@@ -34,7 +34,7 @@ inline bool may_stream(const Job& job) { return job.spec.fence_data != wire::Fen
 // Whether a fence that can stream its table of table_bytes does so, or else collects it. With
 // --fence-data stream it always does, because a later table may need the store's space.
 bool should_stream(const Job& job, uint64_t table_bytes, const IndexSet& nodes,
-                   const IndexSet& participants);
+                   const IndexSet& participants, uint64_t max_contribution_bytes = 0);
 
 // The FenceId::subject of the fences over `participants` that ranks enter through `interface`.
 // `tag` is 0 or a hash.

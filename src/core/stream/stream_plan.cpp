@@ -31,12 +31,14 @@ bool may_need_backup(const wire::JobSpecT& spec) {
   return map && map->get_all_nodes().size() >= min_node_count;
 }
 
-bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t rank_count) {
+bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t rank_count,
+                          uint64_t max_contribution_bytes) {
   const uint64_t copy_bytes = kHolderCount * table_bytes;
   const uint64_t fetch_bytes = kAssumedMissCount * (table_bytes + rank_count * kFetchOverheadBytes);
   // A table that can be pushed costs far less to collect than to pull after a wrong guess.
   return node_count >= kMinNodeCount &&
-         !is_pushed_contribution(table_bytes / node_count, node_count) &&
+         !is_pushed_contribution(std::max(max_contribution_bytes, table_bytes / node_count),
+                                 node_count) &&
          (copy_bytes + fetch_bytes) / node_count < table_bytes;
 }
 

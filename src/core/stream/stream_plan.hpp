@@ -47,8 +47,10 @@ struct StreamPlan {
 // Whether a fence of the job may stream although the job can outlive a death.
 bool may_need_backup(const wire::JobSpecT& spec);
 
-// Whether --fence-data auto streams a table of table_bytes, or else collects it.
-bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t rank_count);
+// Whether --fence-data auto streams a table of table_bytes, or else collects it. Without
+// max_contribution_bytes, the contributions are assumed to be equal.
+bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t rank_count,
+                          uint64_t max_contribution_bytes = 0);
 
 // Whether it does so if every rank of the job puts kTypicalRankBytes.
 bool is_streaming_expected(const wire::JobSpecT& spec);

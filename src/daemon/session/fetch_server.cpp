@@ -17,7 +17,6 @@ constexpr Duration kMaxLatency = 16ms;
 constexpr int kLatencySampleCount = 32;
 // Concurrent misses after this long without any start a burst, which all ranks probably join.
 constexpr Duration kMinBurstGap = 100ms;
-constexpr Duration kMinWaitTimeout = 1s;
 
 }  // namespace
 
@@ -88,9 +87,6 @@ void FetchServer::wake_ranks() {
 }
 
 void FetchServer::start_polling(uint32_t expected_count) {
-  const Duration deadline = scheduler_.get_time().time_since_epoch() + kMinWaitTimeout;
-  mailbox_->deadline_s =
-      static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(deadline).count());
   mailbox_->expected_count = expected_count;
   has_polled_ = false;
   empty_poll_count_ = 0;

@@ -78,7 +78,9 @@ class Benchmark:
         job_ids = []
         for offset in range(0, count, MAX_MEMBER_COUNT):
             size = min(count - offset, MAX_MEMBER_COUNT)
-            job_ids += self.submit_jobs("--members", size, "-n", size, "--job-name", "member", "true")
+            job_ids += self.submit_jobs(
+                "--members", size, "-n", size, "--job-name", "member", "true"
+            )
         return job_ids
 
     def time_queue(self, count: int) -> None:
@@ -117,7 +119,9 @@ class Benchmark:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--banyan", type=lambda text: Path(text).resolve(), default="build/bin/banyan")
+    parser.add_argument(
+        "--banyan", type=lambda text: Path(text).resolve(), default="build/bin/banyan"
+    )
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--members", type=int, nargs="*", default=[160, 16_000])
     parser.add_argument("--chain", type=int, nargs="*", default=[50, 5_000])

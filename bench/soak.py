@@ -3,7 +3,7 @@
 
 It checks that every member ends with one successful outcome, that none runs twice at once, and that
 the memory and descriptors of the tree's processes stay flat. It prints one JSON object, and exits
-with status 1 after a violation.
+with status 1 after a violation. With --resume-interval it also ends the whole tree, and resumes it.
 
 For several machines, start a tree and give it to `run`. On each machine of a node, start `host` at
 the same time, with the same directory and common options. It injects that machine's faults, and at
@@ -13,30 +13,36 @@ the end sends its records to `run`, without authentication. Clocks must agree wi
 import argparse
 import contextlib
 import json
+import os
+import random
 import shlex
+import signal
 import socket
 import statistics
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from soak_host import LocalHost, Process
+from soak_host import LocalHost, Process, find_marked_processes
 
 RANKS_PER_MEMBER = 2
 RETRY_COUNT = 5
 COLLECTION_TIMEOUT_S = 60
 COMMAND_TIMEOUT_S = 900
+# Identifies the processes of the tree that this script starts.
+MARKER_VARIABLE = "BANYAN_SOAK_DIRECTORY"
 # $1 is the directory, and $2 the member's key. It appends a line for each 0.2 s of its life.
 RANK_SCRIPT = r"""
 mkdir -p "$1"; exec 3>>"$1/ranks.$BANYAN_DAEMON_PID.$HOSTNAME"
 for ((step = RANDOM % 6 + 2; step > 0; --step)); do
-  echo "$2 $BANYAN_RETRY_COUNT $BANYAN_RANK $EPOCHREALTIME alive" >&3; sleep 0.2
+  echo "$2 $BANYAN_RETRY_COUNT $BANYAN_RANK $$ $EPOCHREALTIME alive" >&3; sleep 0.2
 done
-echo "$2 $BANYAN_RETRY_COUNT $BANYAN_RANK $EPOCHREALTIME done" >&3
+echo "$2 $BANYAN_RETRY_COUNT $BANYAN_RANK $$ $EPOCHREALTIME done" >&3
 echo "$2 $BANYAN_RETRY_COUNT $BANYAN_RANK"
 """
 
@@ -63,15 +69,25 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--local-nodes", type=int, default=16)
     run.add_argument("--members", type=int, default=24, help="per ensemble")
     run.add_argument("--submitters", type=int, default=4, help="half of them detach")
+    run.add_argument(
+        "--resume-interval", type=float, default=0, help="between ends of the local tree; 0: none"
+    )
     host = commands.add_parser("host", parents=[common])
+    host.set_defaults(resume_interval=0)
     host.add_argument("--cut-command", type=shlex.split, help="disconnects this machine")
     host.add_argument("--reconnect-command", type=shlex.split)
     options = parser.parse_args()
     if options.cut_command and not options.reconnect_command:
         parser.error("--cut-command needs --reconnect-command")
+    if options.resume_interval and options.tree:
+        parser.error("--resume-interval excludes --tree")
     if (options.command == "host" or options.host_count) and not options.collector:
         parser.error("several machines need --collector")
     return options
+
+
+class TreeEndedError(Exception):
+    """A command has failed because this script has ended the tree meanwhile."""
 
 
 class Soak:
@@ -83,9 +99,18 @@ class Soak:
         self.start_time = time.monotonic()
         self.violations: list[str] = []
         self.end_times: dict[str, float] = {}  # by member
+        self.random = random.Random(options.seed)
+        self.resume_lock = threading.RLock()  # held while there is no tree
+        self.tree_count = 0
 
     def run_command(self, command: str, *arguments: object) -> str:
         """Returns stdout. Any status but 0 is a violation."""
+        with self.resume_lock:
+            tree_count = self.tree_count
+        environments = {
+            "run": {"PATH": "/usr/bin:/bin", "LC_ALL": "C"},
+            "start": {**os.environ, MARKER_VARIABLE: str(self.directory)},
+        }
         words = [self.options.banyan, command, "--tree", self.tree_path, *arguments]
         result = subprocess.run(
             [str(word) for word in words],
@@ -94,12 +119,43 @@ class Soak:
             text=True,
             timeout=COMMAND_TIMEOUT_S,
             check=False,
-            env={"PATH": "/usr/bin:/bin", "LC_ALL": "C"} if command == "run" else None,
+            env=environments.get(command),
         )
+        if result.returncode != 0 and self.tree_count != tree_count:
+            raise TreeEndedError
         if result.returncode != 0:
             message = f"{command} has status {result.returncode}: {result.stderr[-2000:]}"
             raise RuntimeError(message)
         return result.stdout
+
+    def repeat_command(self, command: str, *arguments: object) -> str:
+        """Runs the command again on the next tree if it has ended with its own."""
+        while True:
+            with contextlib.suppress(TreeEndedError):
+                return self.run_command(command, *arguments)
+
+    def start_tree(self, *arguments: object) -> None:
+        self.run_command("start", "--local-nodes", self.options.local_nodes, "--ppn", 2, *arguments)
+
+    def find_first_root(self) -> None:
+        status = self.get_status()
+        if status["root_host"] == socket.gethostname():
+            self.host.first_root = Process(status["root_pid"])
+
+    def replace_tree(self) -> str:
+        kind = self.random.choice(["kill", "kill", "stop"])
+        with self.resume_lock:
+            self.tree_count += 1
+            if kind == "stop":
+                self.run_command("stop", "--keep-queue")
+            # As in a power loss, no process outlives another one.
+            while processes := find_marked_processes(f"{MARKER_VARIABLE}={self.directory}"):
+                for number in (signal.SIGSTOP, signal.SIGKILL):
+                    for process in processes:
+                        process.send_signal(number)
+            self.start_tree("--resume")
+            self.find_first_root()
+        return kind
 
     def get_status(self) -> Any:
         return json.loads(self.run_command("status", "--json"))["trees"][0]
@@ -113,10 +169,10 @@ class Soak:
         if is_detached:
             options += ["--detach", "--no-wait", "--output", "/dev/null"]
             job_ids = self.run_command("run", *options, *program).split()
-            jobs = json.loads(self.run_command("jobs", "--json"))["jobs"]
+            jobs = json.loads(self.repeat_command("jobs", "--json"))["jobs"]
             if [job["job_id"] for job in jobs if job["name"] == name] != job_ids:
                 self.violations.append(f"the tree does not list each member of {name} once")
-            self.run_command("wait", *job_ids)
+            self.repeat_command("wait", *job_ids)
         else:
             lines = self.run_command("run", *options, *program).splitlines()
             reported_ranks = {(line.split()[0], line.split()[2]) for line in lines}
@@ -127,17 +183,18 @@ class Soak:
     def submit_ensembles(self, submitter_index: int) -> None:
         index = 0
         while not self.host.is_ending.is_set():
-            self.run_ensemble(f"e{submitter_index}-{index}", is_detached=submitter_index % 2 == 1)
+            # An attached ensemble ends with its tree, and an unconfirmed one may.
+            with contextlib.suppress(TreeEndedError):
+                name = f"e{submitter_index}-{index}"
+                self.run_ensemble(name, is_detached=submitter_index % 2 == 1)
             index += 1
 
     def run_tasks(self) -> None:
-        status = self.get_status()
-        if status["root_host"] == socket.gethostname():
-            self.host.first_root = Process(status["root_pid"])
+        self.find_first_root()
         with ThreadPoolExecutor(self.options.submitters) as pool:
             tasks = [pool.submit(self.submit_ensembles, i) for i in range(self.options.submitters)]
             try:
-                self.host.run_until_end()
+                self.host.run_until_end(self.replace_tree if self.options.resume_interval else None)
             finally:
                 self.host.is_ending.set()
         self.violations += [str(task.exception()) for task in tasks if task.exception()]
@@ -178,16 +235,22 @@ class Soak:
     def check_ranks(self, results: list[dict[str, Any]]) -> int:
         """Compares the members with what their ranks wrote. Returns how many were retried."""
         times: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
+        processes: dict[tuple[str, int, int], str] = {}
         end_counts: Counter[tuple[str, int, int]] = Counter()
         for line in (line for result in results for line in result["rank_lines"]):
-            key, retry_count, rank, timestamp, state = line.split()
+            key, retry_count, rank, pid, timestamp, state = line.split()
             times[key][int(retry_count)].append(float(timestamp))
             end_counts[key, int(retry_count), int(rank)] += state == "done"
+            rank_key = (key, int(retry_count), int(rank))
+            if processes.setdefault(rank_key, pid) != pid:
+                self.violations.append(f"attempt {retry_count} of {key} has run twice")
         for key in self.end_times:
             attempts = times[key]
             last_attempt = max(attempts, default=0)
             if any(end_counts[key, last_attempt, rank] != 1 for rank in range(RANKS_PER_MEMBER)):
                 self.violations.append(f"the last attempt of {key} did not end once on each rank")
+        for key, attempts in times.items():
+            last_attempt = max(attempts, default=0)
             for attempt in set(attempts) - {last_attempt}:
                 next_start = min(min(attempts[later]) for later in attempts if later > attempt)
                 if max(attempts[attempt]) > next_start:
@@ -202,7 +265,7 @@ class Soak:
         options = self.options
         self.directory.mkdir(parents=True)
         if not options.tree:
-            self.run_command("start", "--local-nodes", options.local_nodes, "--ppn", 2)
+            self.start_tree()
         dead_node_count = None
         try:
             self.run_tasks()

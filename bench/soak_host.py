@@ -14,6 +14,7 @@ import subprocess
 import threading
 import time
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -63,6 +64,17 @@ class Process:
         return {}
 
 
+def find_marked_processes(variable: str) -> list[Process]:
+    """Returns the live processes whose environment has `variable`, a NAME=VALUE."""
+    processes = []
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            process = Process(int(path.name))
+            if variable.encode() in (path / "environ").read_bytes().split(b"\0"):
+                processes.append(process)
+    return processes
+
+
 class LocalHost:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
@@ -76,12 +88,19 @@ class LocalHost:
         self._fault_counts: Counter[str] = Counter()
         self._samples: dict[str, list[list[float]]] = defaultdict(lambda: [[], [], []])
 
-    def run_until_end(self) -> None:
+    def run_until_end(self, replace_tree: Callable[[], str] | None = None) -> None:
+        """`replace_tree` ends and resumes the whole tree, and returns how it has ended."""
         options = self.options
+        resume_time = options.fault_delay + (options.resume_interval if replace_tree else 0)
         root_fault_time = options.fault_delay
         while not self.is_ending.wait(1) and (now := self._get_time()) < options.duration:
             self._find_daemons()
             self._sample_resources(int(3 * now / options.duration))
+            if replace_tree and now >= resume_time:
+                self._fault_counts[f"tree {replace_tree()}"] += 1
+                self._daemons, self._failure_times = [], {}
+                interval = self._random.uniform(0.5, 1.5) * options.resume_interval
+                resume_time = self._get_time() + interval
             if not options.fault_interval:
                 continue
             if now >= root_fault_time:

@@ -47,6 +47,7 @@ struct Submission {
   std::vector<JobScript> jobs;
   std::vector<JobId> dependency_ids;
   int32_t priority = 0;
+  uint32_t node_count = 0;
   TimePoint submission_time;
   std::optional<TimePoint> confirmation_time;
   test::SimulatedProcess* process = nullptr;
@@ -166,6 +167,7 @@ class Simulation final : public Observer {
     schedule_task(draw_duration(600ms), [this] { add_submission(); });
     Submission& submission = submissions_.emplace_back();
     submission.priority = static_cast<int32_t>(random_.draw_integer(3)) - 1;
+    submission.node_count = 1 + random_.draw_integer(2);
     submission.submission_time = context_.get_time();
     for (const Submission& other : submissions_) {
       for (const JobScript& job : other.jobs) {
@@ -214,7 +216,7 @@ class Simulation final : public Observer {
     for (const JobScript& job : submission.jobs) {
       wire::JobSpecT spec;
       spec.job_id = job.id;
-      spec.map = {{0, 2, 1}};
+      spec.map = {{0, submission.node_count, 1}};
       spec.environment = {"SHARED=1", fmt::format("JOB={}", job.id)};
       spec.failure_policy = wire::FailurePolicy::Abort;
       spec.max_retry_count = job.max_retry_count;

@@ -86,10 +86,8 @@ SimulationResult measure_job(uint64_t seed, uint32_t node_count, Figures& figure
   Scenario scenario{.seed = seed, .node_count = node_count, .radix = 8, .spawn_concurrency = 1};
   scenario.is_streamed = true;
   scenario.store_limit_bytes = kStoreLimitBytes;
-  scenario.workload = {.round_count = 1,
-                       .max_subset_count = 0,
-                       .max_value_size = 2048,
-                       .has_only_puts = true};
+  scenario.workload = {
+      .round_count = 1, .max_subset_count = 0, .max_value_size = 2048, .has_only_puts = true};
   return run_simulation(scenario, TraceLevel::kNone, [&](Context& context) {
     context.truth.has_only_pauses = false;  // disables the fixed limit on links
     return std::make_unique<CostRecorder>(context, figures);
@@ -110,8 +108,8 @@ SimulationResult run_growth_simulation(uint64_t seed, uint32_t node_count) {
     const double small_value = small_figures[name].value;
     fmt::print("{:36}{:10.0f}{:10.0f}\n", name, small_value, figure.value);
     if (figure.value > kMaxGrowth * (small_value + figure.allowance)) {
-      result.violation += fmt::format("growth of {} from {:.0f} to {:.0f}. ", name, small_value,
-                                      figure.value);
+      result.violation +=
+          fmt::format("growth of {} from {:.0f} to {:.0f}. ", name, small_value, figure.value);
     }
   }
   return result;

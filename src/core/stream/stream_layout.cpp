@@ -24,8 +24,9 @@ IndexSet select_gateways(const NodeTable& table, const IndexSet& nodes, uint32_t
            (index + 1 == machines.size() || machines[index + 1] != machines[index]);
   };
   size_t isolated_count = 0;
-  for (size_t index = 0; index < members.size(); ++index)
-    isolated_count += is_isolated(index) ? 1 : 0;
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (is_isolated(index)) ++isolated_count;
+  }
   if (2 * isolated_count > members.size()) return nodes;
   IndexSet gateways = IndexSet::from_indexes({members.front()});
   for (size_t gateway = 0, index = 1; index < members.size(); ++index) {

@@ -627,10 +627,12 @@ Duration measure_excess_delay(uint32_t node_count, uint32_t spare_count, bool is
     cluster.set_spawn_model(50ms, is_serial ? 1 : 0);
     if (has_faults) cluster.behaviors = behaviors;
     cluster.launch_and_run_for(0s);
-    for (int step = 0; step < 600 && !cluster.get_root().node; ++step)
+    for (int step = 0; step < 600 && !cluster.get_root().node; ++step) {
       cluster.network.run_for(100ms);
+    }
     cluster.network.run_for(200ms);
-    latencies.at(has_faults) = cluster.get_root().node ? cluster.get_root().commit_latency : 60s;
+    latencies.at(has_faults ? 1 : 0) =
+        cluster.get_root().node ? cluster.get_root().commit_latency : 60s;
     for (const LaunchProcess& daemon : cluster.processes) {
       if (!daemon.node || !cluster.behaviors.contains(daemon.slot)) continue;
       max_kept_delay = std::max(max_kept_delay, cluster.behaviors.at(daemon.slot).latency);
@@ -646,10 +648,9 @@ std::map<SlotIndex, SpawnBehavior> draw_bad_hosts(uint32_t node_count, uint32_t 
   std::map<SlotIndex, SpawnBehavior> behaviors;
   const size_t dead_count = node_count * 6 / 1000;
   while (behaviors.size() < dead_count + slow_count) {
-    behaviors.emplace(random() % node_count, behaviors.size() >= dead_count
-                                                 ? SpawnBehavior{Duration(random() % 3'000'000)}
-                                             : behaviors.size() % 2 == 0 ? kHungSpawn
-                                                                         : kRefusedSpawn);
+    SpawnBehavior behavior = behaviors.size() % 2 == 0 ? kHungSpawn : kRefusedSpawn;
+    if (behaviors.size() >= dead_count) behavior = {.latency = Duration(random() % 3'000'000)};
+    behaviors.emplace(random() % node_count, behavior);
   }
   return behaviors;
 }

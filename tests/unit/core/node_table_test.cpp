@@ -77,9 +77,9 @@ TEST(NodeTable, RejectsInconsistentColumns) {
 }
 
 TEST(HostListEncodingTest, ConsecutiveNamesTakeOneEntry) {
-  std::vector<std::string> hosts;
-  for (uint32_t node = 0; node < 16000; ++node) {
-    hosts.push_back(fmt::format("me@r2n{:02}-ib", 8 + node / 4));
+  std::vector<std::string> hosts(16000);
+  for (size_t node = 0; node < hosts.size(); ++node) {
+    hosts[node] = fmt::format("me@r2n{:02}-ib", 8 + node / 4);
   }
   hosts.emplace_back("login");
   EXPECT_EQ(encode_host_list(hosts), "me@r2n08-ib 4000 4,login");

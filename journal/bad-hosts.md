@@ -27,7 +27,8 @@ The changes were measured together. Milliseconds until the commit, simulated wit
 | The same, refusing | 618 | 1,418 to 42,916 | 917 to 1,240 | |
 | 200 nodes, 40 spares, 40 slow | | 3,886 | 1,310 | |
 
-Adjacent dead hosts still cost up to 0.62 s. At the target the slow hosts outnumber the spares that are left, so their 3 s remain.
+Over 60 seeds of 1,000 nodes, dead hosts alone cost 344 to 591 ms with serial spawns, and over 500 ms in four seeds; with slow hosts too, the excess was at most 299 ms. A shorter
+wait would meet the goal, but replace healthy hosts of a busy machine more often. Adjacent dead hosts cost up to 0.62 s. At the target the slow hosts outnumber the spares that are left, so their 3 s remain.
 
 ## Not built
 

@@ -36,7 +36,11 @@ else()
   add_simulation(busy_freezes --case busy-freezes --seed 2)
   add_simulation(growth --case growth)
   add_simulation(stream --case stream --seed 40 --count 150)
-  add_simulation(default_fence --case stream+default stream-mass-failure+default --count 16)
+  add_simulation(default_fence --case stream+default --count 16)
+  add_simulation(default_fence_mass_failure --case stream-mass-failure+default --count 24)
+  # Its faults fire only if a fence has streamed.
+  set_tests_properties(simulation_default_fence_mass_failure PROPERTIES
+                       FAIL_REGULAR_EXPRESSION "[(]0 with a triggered fault")
   add_simulation(2000_nodes --case lose-tenth pause-root freeze-interior --nodes 2000)
   add_simulation(2000_nodes_failover --case failover --nodes 2000)
   add_simulation(400_nodes_blackout --case attached-outage-in-hidden-tree --nodes 400 --seed 56)

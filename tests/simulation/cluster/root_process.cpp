@@ -30,8 +30,8 @@ wire::JobSpecT make_job_spec(const Context& job) {
   if (const auto& backup = job.jobs.front().backup) {
     spec.backup = std::make_unique<wire::BackupLocationT>(*backup);
   }
-  if (scenario.is_streamed && !scenario.has_default_fence)
-    spec.fence_data = wire::FenceData::Stream;
+  if (scenario.is_streamed) spec.fence_data = wire::FenceData::Stream;
+  if (scenario.has_default_fence) spec.fence_data = wire::FenceData::Auto;
   spec.store_limit_bytes = scenario.store_limit_bytes;
   spec.job_id = scenario.job.id;
   spec.map.emplace_back(scenario.get_job_nodes().first, scenario.get_job_nodes().size(),

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import matplotlib  # type: ignore[import]
 from matplotlib.figure import Figure  # type: ignore[import]
-from wireup import RESULT_PHASE
+from wireup import find_result_s
 
 LAUNCH_FLOOR_LABEL = "launch floor"
 FLOOR_PREFIX = "floor, "
@@ -41,7 +41,7 @@ def read_samples(path: Path, axis_name: str) -> Iterator[tuple[str, int, float |
     if not reports:
         raise ValueError("every launch failed, so the node count is unknown")
     for launch in results["launches"]:
-        time_s = None if launch["error"] else launch["phases_s"][RESULT_PHASE]
+        time_s = None if launch["error"] else find_result_s(launch["phases_s"])
         label = f"{launch['build']}, {launch['pattern']}"
         if axis_name == "nodes":
             yield label, reports[0]["node_count"], time_s

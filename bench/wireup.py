@@ -28,8 +28,8 @@ import time
 from pathlib import Path
 
 PATTERNS = ("sparse", "table", "all")
-RESULT_PHASE = "fence_2_entered"
-LATER_RESULT_PHASES = ("fence_3_entered", "fence_4_entered")  # a report names four fences
+# With --fence-count the reads end at a later fence. A report names four fences.
+RESULT_PHASES = ("fence_4_entered", "fence_3_entered", "fence_2_entered")
 MAX_STDERR_LINE_COUNT = 8
 
 
@@ -48,6 +48,7 @@ class Launch:
     start_time_s: float = 0.0  # since the epoch
     wall_time_s: float = 0.0
     phases_s: dict[str, float] = dataclasses.field(default_factory=dict)
+    result_s: float | None = None
     report: object = None
     error: str | None = None
 
@@ -168,6 +169,10 @@ def make_rank_command(build: Build, launch: Launch, arguments: argparse.Namespac
     ]
 
 
+def find_result_s(phases_s: dict[str, float]) -> float | None:
+    return next((phases_s[phase] for phase in RESULT_PHASES if phase in phases_s), None)
+
+
 def run_launch(build: Build, pattern: str, arguments: argparse.Namespace) -> Launch:
     launch = Launch(build.name, pattern, seed=secrets.randbits(53))  # exact in any JSON parser
     with tempfile.TemporaryDirectory() as directory:
@@ -202,12 +207,9 @@ def run_launch(build: Build, pattern: str, arguments: argparse.Namespace) -> Lau
             report = json.loads(report_path.read_text())
             launch.report = report
             launch.phases_s = report["phases"]
-            # With --fence-count the reads end at a later fence.
-            for phase in LATER_RESULT_PHASES:
-                if phase in launch.phases_s:
-                    launch.phases_s = {**launch.phases_s, RESULT_PHASE: launch.phases_s[phase]}
-            if RESULT_PHASE not in launch.phases_s:
-                launch.error = f"the report has no phase {RESULT_PHASE}"
+            launch.result_s = find_result_s(launch.phases_s)
+            if launch.result_s is None:
+                launch.error = f"the report has no phase {RESULT_PHASES[-1]}"
     if launch.error is not None:
         print(f"{build.name} {pattern}, seed {launch.seed}: {launch.error}", file=sys.stderr)
     return launch
@@ -226,8 +228,8 @@ def summarize_launches(launches: list[Launch]) -> Summary:
         pattern=launches[0].pattern,
         launch_count=len(launches),
         failed_count=len(launches) - len(successes),
-        median_s=medians_s.get(RESULT_PHASE),
-        worst_s=max(phase_times_s[RESULT_PHASE]) if successes else None,
+        median_s=find_result_s(medians_s),
+        worst_s=max((launch.result_s or 0.0 for launch in successes), default=None),
         median_wall_time_s=statistics.median(wall_times_s) if successes else None,
         median_phases_s=dict(sorted(medians_s.items(), key=lambda item: item[1])),
     )

@@ -151,7 +151,7 @@ void BackupServer::grant_slices() {
 }
 
 void BackupServer::update_window() {
-  window_bytes_ = std::max(kMinWindowBytes, interval_bytes_);
+  window_bytes_ = std::max(kMinWindowBytes, window_bytes_ / 2 + interval_bytes_);
   idle_interval_count_ = std::exchange(interval_bytes_, 0) == 0 ? idle_interval_count_ + 1 : 0;
   if (idle_interval_count_ == kMaxIdleIntervalCount || uploads_.empty()) {
     idle_interval_count_ = 0;

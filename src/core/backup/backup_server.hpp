@@ -8,7 +8,7 @@
 //   node -> backup  BackupRequest  answered by RecordBatch frames for ranks, and by TransferChunk
 //                                  frames for whole contributions
 //
-// The window is what has arrived in the last 50 ms, so uploads add about that much to the queues of
+// The window is about what arrives in 100 ms, so uploads add about that much to the queues of
 // this host's link, which the root's heartbeats share. Every request is idempotent.
 #pragma once
 

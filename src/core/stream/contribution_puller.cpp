@@ -6,6 +6,9 @@
 namespace banyan {
 namespace {
 
+// The table is pulled when unexpected misses have cost this share of that. It is low because few
+// nodes then pull, which is far faster than when all do.
+constexpr size_t kMaxMissCostPercent = 12;
 // The routes are about half as fast as the transfer graph, so a node that has queued this fraction
 // of the table joins the graph.
 constexpr size_t kTablesPerRoutedShare = 3;
@@ -88,7 +91,7 @@ void ContributionPuller::pull_other_contributions() {
 void ContributionPuller::handle_waiting_readers(size_t miss_cost_bytes) {
   is_pulling_table_ |= miss_cost_bytes >= plan_.get_transfer_cost() *
                                               exchange_.get_missing_count(plan_.id) /
-                                              plan_.nodes.size() / 100 * max_miss_cost_percent;
+                                              plan_.nodes.size() / 100 * kMaxMissCostPercent;
   if (is_pulling_table_) pull_other_contributions();
 }
 

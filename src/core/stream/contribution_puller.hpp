@@ -27,7 +27,6 @@ class ContributionPuller {
   ContributionPuller(Mesh& mesh, BlockExchange& exchange, BackupClient& backup, JobStore& store,
                      const StreamPlan& plan, SourceSelector select_source);
 
-  size_t max_miss_cost_percent = 12;  // TEMPORARY
   RequestMonitor& get_monitor() { return monitor_; }
   State get_state(NodeIndex owner) const;
   // These three do nothing if the contribution is held, or the table does not fit the store.
@@ -45,6 +44,7 @@ class ContributionPuller {
   // Whether readers have missed enough to pull the table, or asked for so much of it that they
   // probably need all.
   bool needs_table() const;
+  bool is_pulling_table() const { return is_pulling_table_; }
   bool is_graph_faster() const { return is_graph_faster_; }
   void handle_contribution(NodeIndex owner);
   // Repeats the pulls whose source has changed.

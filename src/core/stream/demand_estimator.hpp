@@ -13,10 +13,6 @@ namespace banyan {
 
 // So many nodes of a stream have a sampled reader.
 constexpr uint32_t get_sample_count(uint32_t node_count) { return std::min(node_count, 32U); }
-// Whether `count` of total_count readers are so many that all nodes may need the table.
-constexpr bool has_reader_quorum(uint32_t count, uint32_t total_count) {
-  return 4 * count >= total_count;
-}
 
 class DemandEstimator : private JobObserver {
  public:
@@ -27,9 +23,10 @@ class DemandEstimator : private JobObserver {
     uint32_t busy_count = 0;
     uint32_t heavy_count = 0;
     uint32_t light_count = 0;
+    uint32_t pulling_count = 0;
     wire::ReaderDemand max_light_demand;
-    bool has_probe = false;
     bool has_estimate = false;
+    bool needs_table = false;
   };
 
   void on_job_added(const Job& job) override { tallies_.try_emplace(job.id); }

@@ -22,17 +22,17 @@ wire::ReaderDemand DemandMeter::record_miss(Rank reader, Rank rank, size_t read_
   return demand;
 }
 
-// Readers that miss the same ranks share the fetches. Round trips overlap with all other work.
+// Readers that miss the same ranks share the fetches.
 size_t DemandMeter::compute_cost(uint64_t miss_count, uint64_t round_count,
                                  size_t read_ahead_bytes) const {
   const size_t work_bytes = (miss_count * miss_bytes_ + read_ahead_bytes) / (miss_count_ + 1) *
                             (miss_count_ + 1 - shared_miss_count_);
-  return std::max(work_bytes, round_count * kRoundTripBytes);
+  return work_bytes + round_count * kRoundTripBytes;
 }
 
-size_t DemandMeter::project_cost(const wire::ReaderDemand& demand) const {
-  return compute_cost(reader_count_ * demand.miss_count(), demand.miss_count(),
-                      reader_count_ * demand.read_ahead_bytes());
+size_t DemandMeter::project_cost(const wire::ReaderDemand& demand, uint32_t reader_count) const {
+  return compute_cost(reader_count * demand.miss_count(), demand.miss_count(),
+                      reader_count * demand.read_ahead_bytes());
 }
 
 size_t DemandMeter::get_unexpected_cost() const {

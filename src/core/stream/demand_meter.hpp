@@ -23,8 +23,8 @@ class DemandMeter {
   // Returns the demand of `reader` so far.
   wire::ReaderDemand record_miss(Rank reader, Rank rank, size_t read_ahead_bytes);
   uint64_t get_miss_count() const { return miss_count_; }
-  // The node's cost if all of its readers had `demand`.
-  size_t project_cost(const wire::ReaderDemand& demand) const;
+  // The node's cost if reader_count of its readers had `demand`.
+  size_t project_cost(const wire::ReaderDemand& demand, uint32_t reader_count) const;
   void set_expected_demand(const wire::ReaderDemand& demand) { expected_demand_ = demand; }
   // The node's cost so far, without what its readers are expected to need.
   size_t get_unexpected_cost() const;

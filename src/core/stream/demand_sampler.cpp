@@ -11,8 +11,10 @@ using namespace std::chrono_literals;
 
 // The misses before a hold may waste this fraction of the table's cost.
 constexpr size_t kTablesPerBusyCost = 8;
-// A reader that has come this far probably continues for as long again.
-constexpr size_t kHeavyCostPercent = 75;
+// A reader that has come this far probably continues past the rest.
+constexpr size_t kHeavyCostPercent = 80;
+// A node holds its readers ahead of the probe once this fraction of them is busy.
+constexpr uint32_t kReadersPerBusyReader = 4;
 // Below the 1 s by which silent nodes may delay a get.
 constexpr Duration kMinHoldTimeout = 700ms;
 constexpr Duration kMinProbeTimeout = 50ms;
@@ -24,8 +26,8 @@ constexpr Duration kMinIdleInterval = 10ms;
 constexpr Duration kMaxIdleInterval = 100ms;
 constexpr int kIdleIntervalsPerFence = 4;
 
-// The nodes form ranges of equal size, each with one sampled reader at a pseudorandom position.
-std::optional<Rank> select_sampled_reader(const Job& job, const StreamPlan& plan, NodeIndex self) {
+// The nodes form ranges of equal size, each with one sampled node at a pseudorandom position.
+bool is_sampled_node(const StreamPlan& plan, NodeIndex self) {
   const uint32_t node_count = plan.nodes.size();
   const uint32_t sample_count = get_sample_count(node_count);
   const uint32_t position = (plan.nodes & IndexSet({0, self})).size();
@@ -33,8 +35,7 @@ std::optional<Rank> select_sampled_reader(const Job& job, const StreamPlan& plan
   const uint32_t first = range_index * node_count / sample_count;
   const uint32_t end = (range_index + 1) * node_count / sample_count;
   const uint64_t hash = XXH3_64bits_withSeed(&first, sizeof first, plan.id.sequence);
-  if (position != first + hash % (end - first) || job.local_ranks.empty()) return std::nullopt;
-  return job.local_ranks.to_vector()[(hash >> 32) % job.local_ranks.size()];
+  return position == first + hash % (end - first);
 }
 
 }  // namespace
@@ -46,12 +47,7 @@ DemandSampler::DemandSampler(ControlTree& tree, const Job& job, const StreamPlan
       meter_(meter),
       callbacks_(std::move(callbacks)),
       reader_count_(job.local_ranks.size()),
-      busy_miss_count_(get_tuning_value(job.spec, "TUNE_BUSY", kFreeMissCount)),
-      busy_cost_bytes_(plan.get_transfer_cost() /
-                       get_tuning_value(job.spec, "TUNE_SHARE", kTablesPerBusyCost)),
-      heavy_cost_bytes_(plan.get_transfer_cost() / 100 *
-                        get_tuning_value(job.spec, "TUNE_HEAVY", kHeavyCostPercent)),
-      sampled_reader_(select_sampled_reader(job, plan, tree.mesh.get_self())),
+      is_sampled_node_(is_sampled_node(plan, tree.mesh.get_self())),
       idle_timer_(tree.mesh.get_scheduler()),
       hold_timer_(tree.mesh.get_scheduler()),
       long_hold_timer_(tree.mesh.get_scheduler()) {}
@@ -65,10 +61,11 @@ bool DemandSampler::record_miss(Rank reader, const wire::ReaderDemand& demand, b
                                 FetchCompletion& completion) {
   if (!first_miss_time_) first_miss_time_ = tree_.mesh.get_scheduler().get_time();
   if (!plan_.can_store_table || has_estimate_) return false;
-  const size_t cost_bytes = meter_.project_cost(demand);
-  const bool is_busy =
-      is_scanning || demand.miss_count() > busy_miss_count_ || cost_bytes >= busy_cost_bytes_;
-  if (is_busy) add_busy_reader(reader);
+  const bool exceeds_free_misses = is_scanning || demand.miss_count() > kFreeMissCount;
+  if (exceeds_free_misses || meter_.project_cost(demand, reader_count_) >=
+                                 plan_.get_transfer_cost() / kTablesPerBusyCost) {
+    add_busy_reader(reader);
+  }
   if (reader != sampled_reader_) return is_holding_;
   sampled_demand_ = demand;
   ++pending_miss_count_;
@@ -76,21 +73,29 @@ bool DemandSampler::record_miss(Rank reader, const wire::ReaderDemand& demand, b
     --pending_miss_count_;
     completion(status);
   };
-  if (is_busy && !std::exchange(has_reported_busy_, true)) report_sample(wire::DemandLevel::Busy);
-  if (cost_bytes >= heavy_cost_bytes_) report_sample(wire::DemandLevel::Heavy);
+  if (exceeds_free_misses && meter_.project_cost(demand, busy_readers_.size()) >=
+                                 plan_.get_transfer_cost() / 100 * kHeavyCostPercent) {
+    end_sample(wire::DemandLevel::Heavy);
+  }
   return false;
 }
 
-// The load of busy readers would delay the probe, so their node holds them in expectation of it.
 void DemandSampler::add_busy_reader(Rank reader) {
-  if (has_held_) return;
+  if (is_sampled_node_ && busy_readers_.empty()) {
+    sampled_reader_ = reader;
+    report_sample(wire::DemandLevel::Busy);
+    if (has_probe_) schedule_idle_check();
+  }
   busy_readers_.insert(reader);
-  if (busy_readers_.size() > 1 && has_reader_quorum(busy_readers_.size(), reader_count_)) {
+  // The load of many busy readers would delay the probe.
+  if (!has_held_ && busy_readers_.size() > 1 &&
+      busy_readers_.size() * kReadersPerBusyReader >= reader_count_) {
     start_hold(kMinProbeTimeout, kMinHoldTimeout);
   }
 }
 
 void DemandSampler::handle_probe() {
+  has_probe_ = true;
   if (sampled_reader_) schedule_idle_check();
   // A node's only reader is about as fast as a sampled one.
   if (reader_count_ == 1 || !plan_.can_store_table) return;
@@ -121,16 +126,24 @@ void DemandSampler::schedule_idle_check() {
     if (was_waiting || miss_count != meter_.get_miss_count()) {
       schedule_idle_check();
     } else {
-      report_sample(wire::DemandLevel::Light);
+      end_sample(wire::DemandLevel::Light);
     }
   });
 }
 
-void DemandSampler::report_sample(wire::DemandLevel level) {
-  if (level != wire::DemandLevel::Busy) {
-    sampled_reader_.reset();
-    idle_timer_.cancel();
+void DemandSampler::end_sample(wire::DemandLevel level) {
+  sampled_reader_.reset();
+  idle_timer_.cancel();
+  report_sample(level);
+}
+
+void DemandSampler::report_pulling() {
+  if (is_sampled_node_ && !std::exchange(has_reported_pulling_, true)) {
+    report_sample(wire::DemandLevel::Pulling);
   }
+}
+
+void DemandSampler::report_sample(wire::DemandLevel level) {
   tree_.reporter.send_report(make_frame(wire::DemandSampleT{.id = encode_fence_id(plan_.id),
                                                             .nodes = plan_.nodes.to_wire(),
                                                             .demand = sampled_demand_,

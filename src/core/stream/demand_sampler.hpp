@@ -1,14 +1,16 @@
 // Learns whether a stream's readers need the whole table, before they have paid much for misses.
 //
-// Past misses say nothing about later ones. But a job's ranks are alike, and a few readers that
-// have the machines to themselves are many times as fast as all together. So a few nodes each have
-// one sampled reader, whose demand they report to the root (DemandEstimator):
+// Past misses say nothing about later ones. But a job's nodes are alike, and a few readers that
+// have the machines to themselves are many times as fast as all together. A reader is busy once it
+// scans, has had its free misses, or has cost a part of the table. On a few sampled nodes, the
+// first busy reader is never held, and its demand goes to the root (DemandEstimator):
 //
-//   up    DemandSample    Busy: the sampled reader scans, or has had its free misses
-//   down  DemandProbe     many are busy, so the misses of all other readers are held
-//   up    DemandSample    Heavy: if all readers were like it, pulling the table would be cheaper;
+//   up    DemandSample    Busy: the node has a sampled reader
+//   down  DemandProbe     many nodes have one, so the misses of all other readers are held
+//   up    DemandSample    Heavy: if the node's busy readers are like it, the table is cheaper;
 //                         or Light: it has stopped missing
 //   down  DemandEstimate  all nodes pull the table, or readers are expected to need this much
+//   up    DemandSample    Pulling: the node pulls the table by itself. If many do, all then do
 //
 // A hold also ends after a timeout. A stream whose readers are not busy sends none of these.
 #pragma once
@@ -48,11 +50,14 @@ class DemandSampler {
   bool is_holding() const { return is_holding_; }
   void handle_probe();
   void handle_estimate();
+  // This node has started to pull the table by itself. May be repeated.
+  void report_pulling();
 
  private:
   void add_busy_reader(Rank reader);
   void start_hold(Duration min_timeout, Duration max_timeout);
   void schedule_idle_check();
+  void end_sample(wire::DemandLevel level);
   void report_sample(wire::DemandLevel level);
   void release_misses();
 
@@ -61,14 +66,13 @@ class DemandSampler {
   const DemandMeter& meter_;
   Callbacks callbacks_;
   uint32_t reader_count_;
-  size_t busy_miss_count_;
-  size_t busy_cost_bytes_;
-  size_t heavy_cost_bytes_;
-  std::optional<Rank> sampled_reader_;  // until its last report
+  bool is_sampled_node_;
+  std::optional<Rank> sampled_reader_;  // until it is heavy or light
   wire::ReaderDemand sampled_demand_;
   uint32_t pending_miss_count_ = 0;  // of the sampled reader
-  bool has_reported_busy_ = false;
-  IndexSet busy_readers_;  // until the first hold
+  bool has_reported_pulling_ = false;
+  bool has_probe_ = false;
+  IndexSet busy_readers_;
   bool is_holding_ = false;
   bool has_held_ = false;
   bool has_estimate_ = false;

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxReadAheadBytes = 4 * kStreamWindowBytes;
 
 // A byte along the routes costs as much as this many over the transfer graph.
-constexpr size_t kRoutedByteCost = 2;
+constexpr size_t kRoutedByteCost = 4;
 // With so many silent nodes the other holders are probably silent too, and each costs a timeout.
 constexpr uint32_t kMassFailureSuspectCount = 4;
 
@@ -37,14 +37,14 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
                get_mean_rank_bytes(), layout_->routes.count_hops(), *this),
       puller_(mesh_, services_.exchange, services_.backup, services_.store, plan_,
               [this](NodeIndex owner, const IndexSet& suspects) {
-                return select_owner_source(owner, /*is_direct=*/false, suspects);
+                // Relays would store a second copy of a table that only this node needs.
+                const bool is_direct = puller_.is_pulling_table() && !do_all_need_table_;
+                return select_owner_source(owner, is_direct, suspects);
               }),
       scan_detector_(services_.job.map.get_rank_count(),
                      1 + kMaxReadAheadBytes / (get_mean_rank_bytes() + sizeof(IndexRange)),
                      [this](Rank rank) { return is_missing(rank); }),
-      demand_meter_(
-          services_.job.local_ranks.size(),
-          get_mean_rank_bytes() + get_tuning_value(services_.job.spec, "TUNE_MISS", 6144)),
+      demand_meter_(services_.job.local_ranks.size(), get_mean_rank_bytes() + kFetchOverheadBytes),
       demand_sampler_(
           services_.tree, services_.job, plan_, demand_meter_,
           {.on_hold_changed = [this](bool is_holding) { puller_.set_queue_suspended(is_holding); },
@@ -54,7 +54,6 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
                                                   plan_.get_mean_contribution_bytes());
                }}),
       start_time_(mesh_.get_scheduler().get_time()) {
-  puller_.max_miss_cost_percent = get_tuning_value(services_.job.spec, "TUNE_LOCAL", 12);
   for (const auto& [owner, source] : layout_->copies) {
     if (plan_.owners.contains(owner) && !services_.exchange.holds_contribution(plan_.id, owner)) {
       pending_copies_.insert(owner);
@@ -184,6 +183,7 @@ void FenceStream::release_table() {
 void FenceStream::update_puller() {
   if (!fetcher_.has_waiting_readers() || demand_sampler_.is_holding()) return;
   puller_.handle_waiting_readers(demand_meter_.get_unexpected_cost());
+  if (puller_.is_pulling_table() && !do_all_need_table_) demand_sampler_.report_pulling();
 }
 
 // A scan is assumed to continue for twice its length.

@@ -1,5 +1,6 @@
 #include "core/stream/stream_plan.hpp"
 
+#include "core/store/record_index.hpp"
 #include "core/stream/holder_ring.hpp"
 #include "core/topology/job_map.hpp"
 #include "core/transfer/push_queue.hpp"
@@ -13,6 +14,8 @@ constexpr uint32_t kMinNodeCount = 4 * kHolderCount;
 // The distinct remote ranks that a rank is assumed to read. A node corrects a wrong guess by
 // pulling the table.
 constexpr uint64_t kAssumedMissCount = 16;
+// A wrong guess adds to the cost of the table, so the right one must save a good part of it.
+constexpr uint64_t kMaxStreamCostPercent = 66;
 // One daemon's thread receives at most this, on any network.
 constexpr uint64_t kMaxBulkBytesPerUs = 1000;
 // Above the scheduling delays of a busy launch host, and the time of a first contact.
@@ -33,13 +36,19 @@ bool may_need_backup(const wire::JobSpecT& spec) {
 
 bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t rank_count,
                           uint64_t max_contribution_bytes) {
-  const uint64_t copy_bytes = kHolderCount * table_bytes;
-  const uint64_t fetch_bytes = kAssumedMissCount * (table_bytes + rank_count * kFetchOverheadBytes);
   // A table that can be pushed costs far less to collect than to pull after a wrong guess.
-  return node_count >= kMinNodeCount &&
-         !is_pushed_contribution(std::max(max_contribution_bytes, table_bytes / node_count),
-                                 node_count) &&
-         (copy_bytes + fetch_bytes) / node_count < table_bytes;
+  if (node_count < kMinNodeCount ||
+      is_pushed_contribution(std::max(max_contribution_bytes, table_bytes / node_count),
+                             node_count)) {
+    return false;
+  }
+  // The index of a rank's only record is charged, but takes no space.
+  const uint64_t record_bytes =
+      table_bytes - std::min(table_bytes, rank_count * RecordIndex::kMaxBytesPerRecord);
+  const uint64_t copy_bytes = kHolderCount * record_bytes;
+  const uint64_t fetch_bytes =
+      kAssumedMissCount * (record_bytes + rank_count * kFetchOverheadBytes);
+  return (copy_bytes + fetch_bytes) / node_count * 100 < record_bytes * kMaxStreamCostPercent;
 }
 
 bool is_streaming_expected(const wire::JobSpecT& spec) {

@@ -15,11 +15,11 @@ namespace banyan {
 inline constexpr size_t kStreamWindowBytes = size_t{1} << 20;
 // Costs as the bytes that could move in bulk in the same time (journal/auto-fence.md). A miss,
 // beside its own bytes:
-inline constexpr size_t kFetchOverheadBytes = size_t{16} << 10;
+inline constexpr size_t kFetchOverheadBytes = size_t{12} << 10;
 // A fetch that shares its frames with many others, and for which no rank waits:
-inline constexpr size_t kPrefetchOverheadBytes = kFetchOverheadBytes / 4;
-// The round trip of any number of concurrent misses:
-inline constexpr size_t kRoundTripBytes = kStreamWindowBytes / 4;
+inline constexpr size_t kPrefetchOverheadBytes = kFetchOverheadBytes / 3;
+// A round of concurrent misses, beside those:
+inline constexpr size_t kRoundTripBytes = size_t{512} << 10;
 // The links and first offers of the transfer graph:
 inline constexpr size_t kTransferStartBytes = size_t{4} << 20;
 // The offers and requests for one contribution:

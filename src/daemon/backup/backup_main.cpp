@@ -9,6 +9,7 @@
 #include "daemon/entry_points.hpp"
 #include "daemon/node/shared_segment.hpp"
 #include "net/asio_scheduler.hpp"
+#include "net/tcp/listener.hpp"
 #include "net/tcp/network.hpp"
 #include "os/io/io.hpp"
 #include "os/io/random.hpp"
@@ -21,14 +22,18 @@
 namespace banyan {
 namespace {
 
+// Those of the listener and the handshakes, and one more for the process's own descriptors.
+constexpr size_t kUnauthenticatedStageCount = 8;
+
 // The stores of nodes on the same machine may take the other two thirds.
 size_t get_backup_limit_bytes() { return os::get_memory_limit_bytes() / 3; }
 
-// Each node has one link, and handshakes in progress take up to half of the descriptors.
+// After a mass failure each node may have a link.
 bool has_descriptors_for_nodes(uint32_t node_count) {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur / 2 >= node_count;
+  return limit.rlim_cur >=
+         node_count + kUnauthenticatedStageCount * net::get_unauthenticated_limit();
 }
 
 void serve_nodes(const wire::BackupTicketT& ticket) {

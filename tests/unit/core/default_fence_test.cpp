@@ -104,11 +104,28 @@ TEST_F(DefaultFenceTest, TablePastTheLimitStreamsOnlyIfEveryValueIsReadable) {
   run_fence(all_ranks_);
 }
 
+TEST(DemandMeterTest, ExpectedAndSharedMissesCostLess) {
+  constexpr uint32_t kReaderCount = 64;
+  const auto compute_cost = [](uint64_t expected_count, bool are_misses_shared) {
+    DemandMeter meter(kReaderCount, /*miss_bytes=*/size_t{1} << 20);
+    meter.set_expected_demand({expected_count, 0});
+    for (Rank round = 0; round < 100; ++round) {
+      for (Rank reader = 0; reader < kReaderCount; ++reader) {
+        meter.record_miss(reader, round * kReaderCount + (are_misses_shared ? 0 : reader), 0);
+      }
+    }
+    return meter.get_unexpected_cost();
+  };
+  EXPECT_GT(compute_cost(0, false), (100 - kFreeMissCount) * kReaderCount << 20);
+  EXPECT_LT(compute_cost(0, true), compute_cost(0, false) / 32);
+  EXPECT_EQ(compute_cost(100, false), 0U);
+}
+
 class DemandSampleTest : public StreamTest {
  protected:
   static constexpr uint32_t kRanksPerNode = 8;
-  static constexpr uint32_t kLargeNodeCount = 256;
-  static constexpr size_t kValueSize = 12'000;
+  static constexpr uint32_t kLargeNodeCount = 128;
+  static constexpr size_t kValueSize = 16'000;
 
   void SetUp() override {
     select_auto_mode(wire::FailurePolicy::Continue);
@@ -148,8 +165,8 @@ class DemandSampleTest : public StreamTest {
 };
 
 TEST_F(DemandSampleTest, ReadersBelowTheCostOfTheTableOnlyFetch) {
-  start_scattered_reads(all_ranks_, 55);
-  EXPECT_LT(wait_for_reads(55 * all_ranks_.size()), 650ms) << "no hold may reach its timeout";
+  start_scattered_reads(all_ranks_, 25);
+  EXPECT_LT(wait_for_reads(25 * all_ranks_.size()), 650ms) << "no hold may reach its timeout";
   EXPECT_EQ(count_complete_tables(), 0U);
 }
 
@@ -162,22 +179,30 @@ TEST_F(DemandSampleTest, DenseReadersGetTheTableSoonAfterTheirFreeMisses) {
 }
 
 TEST_F(DemandSampleTest, FewHeavyReadersLoadOnlyTheirOwnNodes) {
-  const IndexSet heavy_readers = IndexSet::from_indexes({0, 700, 1500});
+  const IndexSet heavy_readers = IndexSet::from_indexes({0, 300, 700});
   start_scattered_reads(heavy_readers, 1000);
   start_scattered_reads(all_ranks_ - heavy_readers, 10);
   wait_for_reads(3 * 1000 + 10 * (all_ranks_.size() - 3));
   EXPECT_LE(count_complete_tables(), 3U);
 }
 
+TEST_F(DemandSampleTest, OneHeavyReaderOnEveryNodeMakesAllPullTheTable) {
+  IndexSet readers;
+  for (Rank rank = 3; rank < all_ranks_.size(); rank += kRanksPerNode) readers.insert(rank);
+  start_scattered_reads(readers, 300);
+  wait_for_reads(300 * readers.size());
+  EXPECT_LT(miss_count_, kFreeMissCount * readers.size());
+}
+
 TEST_F(DemandSampleTest, HoldEndsWithoutAnEstimate) {
-  start_scattered_reads(all_ranks_, 40);
+  start_scattered_reads(all_ranks_, 25);
   // The hold has begun once only the sampled readers miss.
   for (uint32_t earlier_count = 0; miss_count_ - earlier_count > all_ranks_.size() / 8;) {
     earlier_count = miss_count_;
     cluster_->run_for(10ms);
   }
   cluster_->pause_node(kRootNode, 1h);
-  EXPECT_THAT(wait_for_reads(40 * all_ranks_.size()),
+  EXPECT_THAT(wait_for_reads(25 * all_ranks_.size()),
               testing::AllOf(testing::Gt(600ms), testing::Lt(1100ms)));
 }
 

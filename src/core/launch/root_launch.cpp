@@ -19,7 +19,7 @@ constexpr Duration kCallbackSilence = std::chrono::milliseconds(800);
 // Once spares could complete the tree, the other hosts get the time of two spawns, in these bounds.
 constexpr Duration kMinReplacementDelay = std::chrono::milliseconds(300);
 constexpr Duration kMaxReplacementDelay = std::chrono::milliseconds(800);
-// The hosts that the launch waits for are named this long after the last callback.
+// The hosts that the launch waits for are named this long after the last callback or failure.
 constexpr std::chrono::seconds kStallWarningDelay{4};
 // A failed launch waits this long at most for the root's pending spawns, to name all that fail.
 constexpr std::chrono::milliseconds kFailureCollectionTimeout{500};
@@ -113,6 +113,7 @@ void RootLaunch::on_spawn_failed(SlotIndex slot, const std::string& cause) {
 void RootLaunch::record_failure(SlotIndex slot, const std::string& cause) {
   entries_.erase(slot);
   failure_causes_.emplace(slot, cause);
+  if (!fatal_slot_) restart_stall_timer();
   const uint32_t max_failure_count =
       get_options().allows_missing_nodes ? slot_count_ - 1 : get_options().spare_node_count;
   if (!fatal_slot_ && failure_causes_.size() > max_failure_count) fatal_slot_ = slot;

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <filesystem>
 #include <map>
@@ -20,8 +21,9 @@
 namespace banyan::cli {
 namespace {
 
-// A command's events are usually within this much of the log's end.
-constexpr size_t kTailSizeBytes = size_t{64} << 10;
+// A command's events are usually within the first of these from the log's end. On a busy tree they
+// are among those of hundreds of jobs that have shared a commit.
+constexpr std::array kTailSizesBytes{size_t{64} << 10, size_t{256} << 10, size_t{1} << 20};
 // Up to this many job ids, a search for each is faster than parsing a line.
 constexpr size_t kMaxSearchedIdCount = 16;
 
@@ -140,7 +142,10 @@ int EventLogSync::write_events() const {
   std::error_code error;
   const std::string own_path = find_tree_path();
   const std::string log_path = own_path + ".log";
-  erase_logged_events(os::read_single_log_file(log_path, kTailSizeBytes), missing_events);
+  for (const size_t size_bytes : kTailSizesBytes) {
+    if (missing_events.empty()) break;
+    erase_logged_events(os::read_single_log_file(log_path, size_bytes), missing_events);
+  }
   if (!missing_events.empty()) erase_logged_events(os::read_log_file(log_path), missing_events);
 
   // The root writes beside the original of a copy.

@@ -86,8 +86,12 @@ bool may_defer_write_errors(int descriptor) {
           std::ranges::count(kLocalTypes, static_cast<uint32_t>(status.f_type)) == 0);
 }
 
-std::string read_to_end(int descriptor) {
-  std::string content;
+std::string read_to_end(int descriptor, size_t expected_size_bytes) {
+  std::string content(expected_size_bytes, '\0');
+  if (!content.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::read(descriptor, content.data(), content.size()));
+    content.resize(std::max<ssize_t>(size, 0));
+  }
   std::array<char, 4096> buffer;
   while (true) {
     const ssize_t size = TEMP_FAILURE_RETRY(::read(descriptor, buffer.data(), buffer.size()));
@@ -112,7 +116,7 @@ std::string read_private_file(const std::string& path, size_t max_size_bytes) {
   if (static_cast<size_t>(status.st_size) > max_size_bytes) {
     throw std::runtime_error(fmt::format("too long: the limit is {} bytes", max_size_bytes));
   }
-  return read_to_end(file.get());
+  return read_to_end(file.get(), status.st_size);
 }
 
 std::string read_proc_file(const std::string& path) {

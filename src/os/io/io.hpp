@@ -49,7 +49,7 @@ int flush_file(int descriptor);
 bool may_defer_write_errors(int descriptor);
 
 // Reads until end of file or an error.
-std::string read_to_end(int descriptor);
+std::string read_to_end(int descriptor, size_t expected_size_bytes = 0);
 
 // Throws std::runtime_error with the cause if `path` is not a readable regular file, is accessible
 // to group or others, or is longer than max_size_bytes.

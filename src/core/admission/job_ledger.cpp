@@ -1,7 +1,6 @@
 #include "core/admission/job_ledger.hpp"
 
-#include <fmt/format.h>
-
+#include "core/collectives/record_key.hpp"
 #include "core/topology/job_map.hpp"
 
 namespace banyan {
@@ -9,8 +8,8 @@ namespace {
 
 constexpr size_t kMaxResultCount = 2 * kMaxQueuedJobCount;
 
-std::string get_submission_key(SubmissionId id) { return fmt::format("submission/{}", id); }
-std::string get_job_key(JobId job_id) { return fmt::format("entry/{}", job_id); }
+std::string get_submission_key(SubmissionId id) { return make_record_key("submit/", id); }
+std::string get_job_key(JobId job_id) { return make_record_key("entry/", job_id); }
 
 }  // namespace
 
@@ -154,7 +153,11 @@ void JobLedger::release_submission(SubmissionId submission_id) {
     erase_submission(submission_id);
     return;
   }
-  if (!std::exchange(submission.entry.is_released, true)) save_submission(submission);
+  // A new root that lacks this only keeps the results for longer.
+  if (!std::exchange(submission.entry.is_released, true) && records_ != nullptr) {
+    records_->set_record(get_submission_key(submission_id), make_frame(submission.entry),
+                         Urgency::kNone);
+  }
   for (const JobId job_id : submission.job_ids) delivered_jobs_.erase(job_id);
   History& history = get_history(submission);
   if (submission.result_index != 0) history.released_indexes.insert(submission.result_index);

@@ -50,6 +50,7 @@ class Announcer {
   Dispatcher<>& get_relay_dispatcher() { return relay_dispatcher_; }
   // Root only: the announcements that some recipient may not have handled.
   size_t get_pending_count() const { return sent_entries_.size() + held_entries_.size(); }
+  void add_waiters(uint32_t count) { records_.add_waiters(count); }
   bool is_backlog_full() const { return records_.is_backlog_full(); }
 
  private:

@@ -5,9 +5,9 @@ namespace {
 
 // Until a change that nothing waits for is written.
 constexpr std::chrono::milliseconds kWriteDelay{100};
-// After a commit, the next batch waits that commit's duration once for each kUpdatesPerPacingFactor
-// updates that were awaited. A single job has less than half as many.
-constexpr uint32_t kUpdatesPerPacingFactor = 24;
+// After a commit, the next batch waits that commit's duration once for each kWaitersPerPacingFactor
+// awaited updates and reports in it. A single small job has less than half as many.
+constexpr uint32_t kWaitersPerPacingFactor = 24;
 constexpr uint32_t kMaxPacingFactor = 4;
 constexpr Duration kMaxPacingDelay = std::chrono::milliseconds(50);
 // Bulk updates of one batch, compressed: to each child of the root, and to all of them together.
@@ -99,7 +99,7 @@ void RecordStore::mark_changed(const std::string& key, size_t size_bytes, Urgenc
   if (urgency == Urgency::kNone) return;
   if (urgency == Urgency::kAwaited) {
     awaited_batch_ = written_batch_ + 1;
-    ++awaited_update_count_;
+    ++waiter_count_;
   }
   changed_bytes_ += size_bytes;
   if (changed_bytes_ >= max_backlog_bytes_ / kEncodingDivisor && !is_restoring_) {
@@ -128,6 +128,10 @@ BatchNumber RecordStore::request_batch() {
   is_batch_due_ = true;
   schedule_batch();
   return written_batch_ + 1;
+}
+
+void RecordStore::add_waiters(uint32_t count) {
+  if (awaited_batch_ > written_batch_) waiter_count_ += count;
 }
 
 void RecordStore::hurry_batch() {
@@ -198,7 +202,7 @@ void RecordStore::write_batch() {
   }
   write_time_ = mesh_.get_scheduler().get_time();
   pacing_factor_ =
-      std::min(std::exchange(awaited_update_count_, 0) / kUpdatesPerPacingFactor, kMaxPacingFactor);
+      std::min(std::exchange(waiter_count_, 0) / kWaitersPerPacingFactor, kMaxPacingFactor);
   is_batch_due_ = false;
   delay_timer_.cancel();
   ++written_batch_;

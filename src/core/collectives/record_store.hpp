@@ -66,6 +66,8 @@ class RecordStore {
   BatchNumber request_commit();
   // Returns a batch that is written after this call.
   BatchNumber request_batch();
+  // For the group commit: `count` further parties wait for the updates so far.
+  void add_waiters(uint32_t count);
   // The next batch does not wait for further updates.
   void hurry_batch();
   bool is_committed(BatchNumber batch) const { return batch <= committed_batch_; }
@@ -103,7 +105,7 @@ class RecordStore {
   LogEncoder encoder_;
   std::set<std::string> changed_keys_;
   size_t changed_bytes_ = 0;
-  uint32_t awaited_update_count_ = 0;
+  uint32_t waiter_count_ = 0;
   bool is_batch_due_ = false;
   TimePoint earliest_batch_time_;
 

@@ -109,6 +109,9 @@ void Reporter::send_acknowledgements() {
   Acknowledgements acknowledgements = take_acknowledgements(Lane::kEvents);
   if (acknowledgements.empty()) return;
   if (save_handler_) save_handler_();
+  for (const wire::HandledReports& entry : acknowledgements) {
+    announcer_.add_waiters(entry.end_node() - entry.first_node());
+  }
   get_state(Lane::kEvents).is_paused = true;
   announcer_.run_after_commit([this, acknowledgements = std::move(acknowledgements)] {
     route_acknowledgements(Lane::kEvents, acknowledgements);

@@ -6,19 +6,18 @@
 //
 // The StartJob of a job on one node does not wait for its commit. So a new root takes such a job as
 // starting, and the node's vote tells it whether that still needs a StartJob.
-#include <fmt/format.h>
-
 #include <csignal>
 
 #include "core/base/host_list_encoding.hpp"
+#include "core/collectives/record_key.hpp"
 #include "core/job/job_coordinator.hpp"
 
 namespace banyan {
 namespace {
 
-std::string get_record_key(JobId job_id) { return fmt::format("job/{}", job_id); }
+std::string get_record_key(JobId job_id) { return make_record_key("job/", job_id); }
 // The record has the spec, which never changes, without its environment and host names.
-std::string get_spec_key(JobId job_id) { return fmt::format("spec/{}", job_id); }
+std::string get_spec_key(JobId job_id) { return make_record_key("spec/", job_id); }
 
 std::optional<wire::JobSpecT> find_spec(const RecordStore& records, JobId job_id) {
   const Frame* frame = records.find_record(get_spec_key(job_id));

@@ -54,10 +54,10 @@ def start_on_one_cpu(mpi, *arguments):
 
 @pytest.mark.parametrize("library", ["openmpi", "openmpi5"])
 def test_polling_backs_off_and_a_send_completes_in_finalize(mpi, programs, library):
-    """Without the backoff a rank sleeps about 3,000 times a second; with it, 100 times."""
+    """Without the backoff a rank sleeps about 3,000 times a second; with it, 10 times."""
     options = ("--local-nodes=2", "--ppn=2", *(NO_OFI if library == "openmpi5" else ()))
     job = start_on_one_cpu(mpi, *options, programs[library], 1500)
-    assert measure_start(job).sleep_count < 1000
+    assert measure_start(job).sleep_count < 500
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])

@@ -9,22 +9,30 @@
 namespace banyan::pmi {
 namespace {
 
-// The daemon makes the timer slack proportional to the ranks per CPU.
-constexpr int kMaxSleepPerTimerSlack = 50;
+// In units of the timer slack, which the daemon makes proportional to the ranks per CPU. A wake-up
+// has cold caches, and takes up to 0.1 ms of CPU time.
+constexpr int kMinSleepSlackCount = 10;
+constexpr int kMaxSleepSlackCount = 500;
 
-// PMPI_Initialized, which any thread may call at any time.
+// PMPI_Initialized, which any thread may call at any time. Null once it has returned true.
 std::atomic<int (*)(int*)> get_initialization_flag = nullptr;
 
+bool is_mpi_initialized() {
+  auto* const get_flag = get_initialization_flag.load();
+  int flag = 1;
+  if (get_flag != nullptr) get_flag(&flag);
+  if (flag != 0) get_initialization_flag = nullptr;
+  return flag != 0;
+}
+
 int sleep_with_backoff(useconds_t duration_us) {
-  int is_initialized = 0;
-  get_initialization_flag.load()(&is_initialized);
-  const std::shared_ptr<Session> session = is_initialized == 0 ? find_session() : nullptr;
-  if (session && session->wait_for_callback(std::chrono::microseconds(duration_us),
-                                            std::chrono::nanoseconds(::prctl(PR_GET_TIMERSLACK)) *
-                                                kMaxSleepPerTimerSlack)) {
-    return 0;
-  }
-  return ::usleep(duration_us);
+  const std::shared_ptr<Session> session = is_mpi_initialized() ? nullptr : find_session();
+  if (!session) return ::usleep(duration_us);
+  const auto unit = std::max<std::chrono::nanoseconds>(
+      std::chrono::microseconds(duration_us), std::chrono::nanoseconds(::prctl(PR_GET_TIMERSLACK)));
+  return session->wait_for_callback(unit * kMinSleepSlackCount, unit * kMaxSleepSlackCount)
+             ? 0
+             : ::usleep(duration_us);
 }
 
 FILE* open_file_except_kernel_symbols(const char* path, const char* mode) {

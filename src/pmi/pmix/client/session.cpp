@@ -210,7 +210,7 @@ bool Session::wait_for_callback(std::chrono::nanoseconds min_duration,
   Lock lock = acquire_lock();
   if (pending_callback_count_ == 0) return false;
   const std::chrono::nanoseconds age = std::chrono::steady_clock::now() - last_start_time_;
-  callback_finished_.wait_for(lock, std::max(min_duration, std::min(age, max_duration)));
+  callback_finished_.wait_for(lock, std::max(min_duration, std::min(3 * age, max_duration)));
   return true;
 }
 

@@ -84,8 +84,8 @@ class Session : public std::enable_shared_from_this<Session> {
     });
     return PMIX_SUCCESS;
   }
-  // Sleeps as long as the latest start_operation is old, within the two bounds, or until a callback
-  // has returned. Returns false at once if none is pending.
+  // Sleeps three times the age of the latest start_operation, within the two bounds, or until a
+  // callback has returned. Returns false at once if none is pending.
   bool wait_for_callback(std::chrono::nanoseconds min_duration,
                          std::chrono::nanoseconds max_duration);
   // Sends a request that ends the job, and waits for that. Returns an error if the daemon is gone.

@@ -4,7 +4,6 @@ namespace banyan::pmi {
 
 void CommittedData::add_commit(const EntryList& commit, bool starts_open_mpi_program) {
   ++version_.commit_index;
-  encoded_local_data_ = {};
   if (starts_open_mpi_program) ++version_.program_index;
   for (EntryView view : commit.get_entries()) {
     const auto scope = static_cast<Scope>(std::exchange(view.flags, 0));
@@ -27,15 +26,12 @@ void CommittedData::add_commit(const EntryList& commit, bool starts_open_mpi_pro
   }
 }
 
-Bytes CommittedData::encode_data(Scope scope) const {
-  if (scope == Scope::Local && !encoded_local_data_.empty()) return encoded_local_data_;
+std::vector<EntryView> CommittedData::list_entries(Scope scope) const {
   std::vector<EntryView> views;
   for (const auto& [key, entry] : scope == Scope::Local ? local_entries_ : remote_entries_) {
     views.push_back(entry->get_view());
   }
-  Bytes data = encode_entries(views, version_);
-  if (scope == Scope::Local) encoded_local_data_ = data;
-  return data;
+  return views;
 }
 
 Bytes CommittedData::encode_local_entry(const std::string& key) const {

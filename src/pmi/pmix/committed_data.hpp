@@ -21,7 +21,8 @@ class CommittedData {
   // Bounds the size of each result of encode_data.
   size_t get_max_encoded_size() const { return std::max(local_size_, remote_size_); }
   // The entries that readers of `scope`, which is not Global, can see.
-  Bytes encode_data(Scope scope) const;
+  std::vector<EntryView> list_entries(Scope scope) const;
+  Bytes encode_data(Scope scope) const { return encode_entries(list_entries(scope), version_); }
   // Only the entry of `key`, if the readers of this node see one.
   Bytes encode_local_entry(const std::string& key) const;
   bool has_local_key(const std::string& key) const { return local_entries_.contains(key); }
@@ -37,7 +38,6 @@ class CommittedData {
   size_t local_size_ = kEncodingOverheadBytes;
   size_t remote_size_ = kEncodingOverheadBytes;
   DataVersion version_;
-  mutable Bytes encoded_local_data_;  // empty until a reader needs it; all local ranks may
   std::set<std::string> unstored_keys_;
   std::optional<uint32_t> stored_program_index_;
   uint32_t delta_count_ = 0;

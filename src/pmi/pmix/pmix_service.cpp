@@ -62,6 +62,11 @@ void PmixService::add_request_handlers() {
   });
   dispatcher_.add_handler<GetRankDataT>(
       [this](const Peer& peer, const auto& request) { start_get(peer, request); });
+  dispatcher_.add_handler<GetContactFileT>([this](const Peer& peer, const auto& request) {
+    const auto path = contact_file_.update_file(commits_, context_.get_session_directory());
+    complete_request(peer, request.request_id, {.has_succeeded = true},
+                     Bytes::move_from(path.value_or("")));
+  });
   dispatcher_.add_handler<WriteLogT>([this](const Peer& peer, const auto& request) {
     complete_request(peer, request.request_id, {.has_succeeded = write_log(request)});
   });

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "pmi/pmix/contact_file.hpp"
 #include "pmi/pmix/event_router.hpp"
 #include "pmi/pmix/ownerless_gets.hpp"
 #include "wire/dispatcher.hpp"
@@ -46,6 +47,7 @@ class PmixService {
   Dispatcher<const Peer&> dispatcher_;
   std::vector<Peer> peers_;
   CommitTable commits_;
+  ContactFile contact_file_;
   DirectGets direct_gets_;
   OwnerlessGets ownerless_gets_;
   EventRouter events_;

@@ -86,8 +86,8 @@ void start_shared_get(Session& session, ServiceClient::Get get,
   }
   get.is_immediate |= get.owner == session.get_rank();
   if (get.key.empty()) get.extent = wire::pmi::GetExtent::OwnerData;
-  if (session.get_local_contacts().is_contact_get(get)) {
-    session.get_local_contacts().start_get(session.get_program(), std::move(get), complete);
+  if (session.get_local_contacts().is_contact_get(*session.get_program(), get)) {
+    session.get_local_contacts().start_get(session.get_program(), get, complete);
   } else {
     service.start_get(session.get_program(), get, complete);
   }

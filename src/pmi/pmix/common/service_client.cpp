@@ -310,6 +310,13 @@ void ServiceClient::request_data(const ProgramHandle& caller, const Get& get,
                {}, handle_response);
 }
 
+void ServiceClient::request_contact_file(std::function<void(const std::string&)> completion) {
+  send_request(wire::pmi::GetContactFileT{}, {},
+               [completion = std::move(completion)](const Response*, const Bytes& path) {
+                 completion(std::string(as_string_view(path.get_span())));
+               });
+}
+
 bool ServiceClient::make_log(InfoSpan entries, InfoSpan directives, wire::pmi::WriteLogT& log) {
   bool is_supported = true;
   for (const pmix_info_t& entry : entries) {

@@ -98,6 +98,8 @@ class ServiceClient {
   }
   // Whether a get of `owner` would fetch its data from another node.
   bool needs_fetch(Rank owner) const { return store_.get_reader().is_stale(owner); }
+  // The completion gets the path, which is empty after a failure.
+  void request_contact_file(std::function<void(const std::string&)> completion);
   // A refused log completes with PMIX_ERR_NOT_SUPPORTED.
   void write_log(wire::pmi::WriteLogT log, StatusCompletion completion);
   void add_event_handler(const Program& caller, uint64_t handler_id, std::vector<int32_t> codes,

@@ -314,6 +314,13 @@ std::optional<NodeIndex> FenceStream::select_source(Rank rank, bool is_direct,
   return select_owner_source(services_.job.map.get_node(rank), is_direct, suspects);
 }
 
+std::optional<NodeIndex> FenceStream::select_other_holder(Rank rank,
+                                                          const IndexSet& avoided_nodes) const {
+  const auto is_avoided = [&](NodeIndex node) { return avoided_nodes.contains(node); };
+  const auto holder = find_nearest_holder(services_.job.map.get_node(rank), is_avoided);
+  return holder && !is_avoided(*holder) ? holder : std::nullopt;
+}
+
 void FenceStream::request_backup_records(Rank rank) {
   services_.backup.request_records(plan_.id, services_.job.map.get_node(rank), rank);
 }

@@ -75,6 +75,8 @@ class FenceStream : private RecordFetcher::Stream {
   const std::vector<StoredSlice>* find_rank_contribution(Rank rank) const override;
   std::optional<NodeIndex> select_source(Rank rank, bool is_direct,
                                          const IndexSet& suspects) override;
+  std::optional<NodeIndex> select_other_holder(Rank rank,
+                                               const IndexSet& avoided_nodes) const override;
   void request_backup_records(Rank rank) override;
   bool can_cache_bytes(size_t byte_count) const override;
   std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count) override;

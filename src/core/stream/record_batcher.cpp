@@ -30,6 +30,7 @@ RecordBatcher::RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& i
       channel_(channel),
       get_request_count_(std::move(get_request_count)),
       min_round_trip_(kMaxRoundTrip),
+      slow_peer_detector_(mesh.get_scheduler()),
       flush_timer_(mesh.get_scheduler()),
       timeout_timer_(mesh.get_scheduler()),
       keepalive_timer_(mesh.get_scheduler()) {}
@@ -71,7 +72,8 @@ void RecordBatcher::forward_reply(NodeIndex peer, const wire::RecordPiece& piece
   });
 }
 
-void RecordBatcher::record_received_batch(const wire::RecordBatchT& batch) {
+void RecordBatcher::record_received_batch(NodeIndex sender, const wire::RecordBatchT& batch) {
+  if (!batch.pieces.empty()) slow_peer_detector_.record_reply(sender);
   if (!timed_request_ ||
       std::ranges::count(batch.pieces, timed_request_->rank, &wire::RecordPiece::rank) == 0) {
     return;
@@ -170,6 +172,7 @@ void RecordBatcher::send_batch(NodeIndex peer, wire::RecordBatchT header, Bytes 
   if (!header.requested_ranks.empty() && !timed_request_ && !is_local(peer)) {
     timed_request_ = {header.requested_ranks.front(), mesh_.get_scheduler().get_time()};
   }
+  if (!header.requested_ranks.empty()) slow_peer_detector_.record_request(peer);
   header.id = encode_fence_id(id_);
   mesh_.send_frame(peer, channel_, make_frame(header, std::move(payload)));
 }

@@ -19,6 +19,7 @@
 #include "core/mesh/mesh.hpp"
 #include "core/store/fence_id.hpp"
 #include "core/store/record_batch_buffer.hpp"
+#include "core/stream/slow_peer_detector.hpp"
 
 namespace banyan {
 
@@ -38,7 +39,8 @@ class RecordBatcher {
   void queue_reply(NodeIndex peer, Rank rank, std::span<const RecordRun> runs);
   // `piece` has all records of its rank.
   void forward_reply(NodeIndex peer, const wire::RecordPiece& piece, ByteSpan bytes);
-  void record_received_batch(const wire::RecordBatchT& batch);
+  void record_received_batch(NodeIndex sender, const wire::RecordBatchT& batch);
+  const IndexSet& get_slow_peers() const { return slow_peer_detector_.get_slow_peers(); }
 
  private:
   struct Batch {
@@ -76,6 +78,7 @@ class RecordBatcher {
   size_t peak_request_count_ = 0;  // since requests last timed out
   std::optional<TimedRequest> timed_request_;
   Duration min_round_trip_;
+  SlowPeerDetector slow_peer_detector_;
   Timer flush_timer_;
   Timer timeout_timer_;
   Timer keepalive_timer_;

@@ -24,6 +24,7 @@ RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Cha
                              size_t mean_rank_bytes, uint32_t hop_count, Stream& stream)
     : store_(store),
       stream_(stream),
+      hop_count_(hop_count),
       limited_window_{kStreamWindowBytes / kWindowsPerLimitedWindow /
                       (mean_rank_bytes + kFetchOverheadBytes)},
       prefetch_window_{1 + kStreamWindowBytes / (mean_rank_bytes + sizeof(Fetch))},
@@ -120,7 +121,7 @@ void RecordFetcher::reroute_fetches() {
 
 void RecordFetcher::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch,
                                  ByteSpan payload) {
-  batcher_.record_received_batch(batch);
+  batcher_.record_received_batch(sender, batch);
   if (!batch.pieces.empty() || !batch.refused_ranks.empty() || batch.requested_ranks.empty()) {
     monitor_.record_answer(sender);
   }
@@ -140,13 +141,16 @@ void RecordFetcher::handle_batch(NodeIndex sender, const wire::RecordBatchT& bat
 }
 
 bool RecordFetcher::reply_from_store(NodeIndex requester, Rank rank) {
-  if (const std::vector<StoredSlice>* slices = stream_.find_rank_contribution(rank)) {
-    batcher_.queue_reply(requester, rank, store_.find_rank_records(*slices, rank));
+  const std::vector<StoredSlice>* slices = stream_.find_rank_contribution(rank);
+  if (const RecordRun* run = (slices != nullptr ? served_runs_ : cached_runs_).find_value(rank)) {
+    batcher_.queue_reply(requester, rank, {run, 1});
     return true;
   }
-  const RecordRun* run = cached_runs_.find_value(rank);
-  if (run != nullptr) batcher_.queue_reply(requester, rank, {run, 1});
-  return run != nullptr;
+  if (slices == nullptr) return false;
+  const std::vector<RecordRun> runs = store_.find_rank_records(*slices, rank);
+  if (runs.size() == 1) served_runs_.insert_value(rank, runs.front());
+  batcher_.queue_reply(requester, rank, runs);
+  return true;
 }
 
 void RecordFetcher::handle_request(NodeIndex requester, Rank rank) {
@@ -218,8 +222,17 @@ void RecordFetcher::cancel_request(Fetch& fetch) {
   fetch.request.reset();
 }
 
+// The latencies of relays include further hops, so only those of one-hop routes are comparable.
+std::optional<NodeIndex> RecordFetcher::select_source(Rank rank, bool is_direct) {
+  const IndexSet& suspects = monitor_.get_suspects();
+  const IndexSet& slow_peers = batcher_.get_slow_peers();
+  const std::optional<NodeIndex> source = stream_.select_source(rank, is_direct, suspects);
+  if (!source || hop_count_ > 1 || !slow_peers.contains(*source)) return source;
+  return stream_.select_other_holder(rank, suspects | slow_peers).value_or(*source);
+}
+
 void RecordFetcher::queue_request(Rank rank, Fetch& fetch) {
-  const auto source = stream_.select_source(rank, fetch.is_direct, monitor_.get_suspects());
+  const auto source = select_source(rank, fetch.is_direct);
   if (fetch.request && fetch.request->peer == source) return;
   cancel_request(fetch);
   fetch.lacks_source = !source;

@@ -31,6 +31,9 @@ class RecordFetcher {
     // A holder, the next hop to one, or kBackupNode. Returns nullopt if there is none.
     virtual std::optional<NodeIndex> select_source(Rank rank, bool is_direct,
                                                    const IndexSet& suspects) = 0;
+    // The nearest live holder that is not in avoided_nodes, if there is one.
+    virtual std::optional<NodeIndex> select_other_holder(Rank rank,
+                                                         const IndexSet& avoided_nodes) const = 0;
     virtual void request_backup_records(Rank rank) = 0;
     // Whether the store can spare byte_count bytes for records that it does not need.
     virtual bool can_cache_bytes(size_t byte_count) const = 0;
@@ -97,13 +100,16 @@ class RecordFetcher {
   bool allocate_run(Fetch& fetch, const wire::RecordPiece& piece);
   void cancel_request(Fetch& fetch);
   void fill_window(Window& window);
+  std::optional<NodeIndex> select_source(Rank rank, bool is_direct);
   void queue_request(Rank rank, Fetch& fetch);
 
   JobStore& store_;
   Stream& stream_;
+  uint32_t hop_count_;
   FetchMap fetches_;
   std::vector<FetchMap::node_type> spare_fetches_;  // completed ones, whose memory is reused
   RankMap<RecordRun> cached_runs_;
+  RankMap<RecordRun> served_runs_;     // the results of find_rank_records that have one run
   std::vector<Rank> forwarded_ranks_;  // the latest ones, by hash
   Window limited_window_;
   Window prefetch_window_;

@@ -322,6 +322,29 @@ TEST_F(StreamTest, ConcurrentMissesShareFramesAndASingleReaderWaitsForNoBatch) {
   EXPECT_EQ(collect_success_count(24 * 4ms + 10ms), 24U);
 }
 
+TEST_F(StreamTest, SlowHolderServesFewOfTheGets) {
+  constexpr uint32_t kLargeNodeCount = 256;
+  constexpr NodeIndex kSlowNode = 100;
+  constexpr uint32_t kReadCount = 160;
+  start_cluster(32, 1'500'000, kLargeNodeCount);  // no node can pull the table
+  for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 100);
+  run_fence(all_ranks_);
+  take_sent_bytes(kLargeNodeCount);
+  for (int index = 0; index < 100; ++index) {
+    cluster_->get_scheduler().schedule_task(index * 31ms,
+                                            [&] { cluster_->pause_node(kSlowNode, 30ms); });
+  }
+  std::minstd_rand random(1);
+  const IndexSet readers =
+      IndexSet({84 * 32, 116 * 32}) - IndexSet({kSlowNode * 32, (kSlowNode + 1) * 32});
+  for (const Rank reader : readers.to_vector()) {
+    start_dependent_reads(reader, kReadCount, [&] { return random() % all_ranks_.size(); });
+  }
+  ASSERT_EQ(collect_success_count(2s), kReadCount * readers.size());
+  const std::vector<uint64_t> sent_bytes = take_sent_bytes(kLargeNodeCount);
+  EXPECT_LT(sent_bytes[kSlowNode], sent_bytes[kSlowNode + 1] / 2);
+}
+
 TEST_F(StreamTest, NodeDoesNotBypassAGatewayThatWaitsForAHolder) {
   nodes_per_machine_ = 4;
   run_wireup(1, 0, 256);

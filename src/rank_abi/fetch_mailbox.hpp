@@ -67,33 +67,21 @@ struct FetchMailbox {
   std::array<std::atomic<uint32_t>, kSlotCount / kSlotsPerGroup> wake_counts;
 
  private:
-  // A rank waits twice at most. That bounds a get if the daemon is lost or the mailbox is corrupt.
-  static constexpr int64_t kWaitTimeoutNs = 500'000'000;
-  static constexpr int64_t kNsPerSecond = 1'000'000'000;
+  // Bounds a get if the daemon is lost or the mailbox is corrupt.
+  static constexpr time_t kWaitTimeoutS = 1;
 
-  // Reading the clock touches three pages, which are cold after each context switch. So a process
-  // keeps its deadline until a wait has reached it.
   void wait_for_completion(uint32_t local_rank, uint32_t request_word) {
-    static constinit std::atomic<int64_t> deadline_ns = 0;
-    if (wait_until(local_rank, request_word, deadline_ns) != ETIMEDOUT) return;
-    timespec time{};
-    clock_gettime(CLOCK_MONOTONIC, &time);
-    deadline_ns = time.tv_sec * kNsPerSecond + time.tv_nsec + kWaitTimeoutNs;
-    wait_until(local_rank, request_word, deadline_ns);
-  }
-
-  // Returns 0 once the slot has changed, or else an errno value.
-  int wait_until(uint32_t local_rank, uint32_t request_word, int64_t deadline_ns) {
     std::atomic<uint32_t>& wake_count = wake_counts[local_rank / kSlotsPerGroup];
-    const timespec deadline{deadline_ns / kNsPerSecond, deadline_ns % kNsPerSecond};
+    timespec deadline{};
+    clock_gettime(CLOCK_MONOTONIC, &deadline);
+    deadline.tv_sec += kWaitTimeoutS;
     for (uint32_t count = wake_count; slots[local_rank] == request_word; count = wake_count) {
       if (syscall(SYS_futex, &wake_count, FUTEX_WAIT_BITSET, count, &deadline, nullptr,
                   get_group_mask(local_rank)) != 0 &&
           errno != EAGAIN) {
-        return errno;
+        return;
       }
     }
-    return 0;
   }
 };
 

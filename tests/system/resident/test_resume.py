@@ -194,6 +194,26 @@ def test_resume_refuses_a_tree_whose_last_node_is_paused(tree):
 
 
 @pytest.mark.release_only  # It waits for a probe and a lease.
+def test_resume_refuses_a_tree_behind_a_partition(banyan, network, mock_ssh, tmp_path):
+    host = network.add_host()
+    mock_ssh.set_namespace("far", host)
+    options = ["--ssh-command", mock_ssh.path, "--hosts", "far", "--nodes-per-host", 3, "--ppn", 1]
+    with ResidentTree(banyan, tmp_path, *options, prefix=network.launch_host.prefix) as tree:
+        jobs = [start_blocking_job(tree, "--retries", 1), submit_job(tree, "a")]
+        root = tree.find_root()
+        network.set_connected(host, False)
+        wait_until(lambda: not is_alive(root), "the first root has lost its quorum")
+        result = tree.run_command("start", "--resume", *HOSTS)
+        result.assert_failure(125, "paused or behind a partition", "far [node 0-2]")
+        network.set_connected(host, True)
+        tree.wait_for_phases("running", "queued")
+        tree.kill_processes()
+        assert tree.resume_queue(*HOSTS).duration_s > 8  # a lease
+        tree.run_command("wait", *jobs).assert_success()
+        assert read_starts(tree) == ["first0", "first1", "a"]
+
+
+@pytest.mark.release_only  # It waits for a probe and a lease.
 def test_wrongly_assumed_end_stops_the_old_tree_when_it_continues(tree):
     job_ids = [start_blocking_job(tree), submit_job(tree, "a")]
     old_processes = tree.find_processes()

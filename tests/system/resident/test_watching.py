@@ -19,6 +19,7 @@ def start_waiting_job(tree, name, exit_status=0, *options):
     return tree.start_detached_job("-n", 1, "--job-name", name, *options, "sh", "-c", script)
 
 
+@pytest.mark.release_only  # Its volume takes 25 s under TSan.
 def test_follow_prints_each_event_once_across_rotations_and_a_failover(tree):
     follower = tree.start_command("log", "--follow", "--json")
     follower.wait_for_output("tree_started")

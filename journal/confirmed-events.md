@@ -43,7 +43,7 @@ message on a disk that is only busy.
 
 ## Design of `start --resume`
 
-Not built. The invariant extends to it without a change of `FILE.log`:
+This was the plan; [what was built](queue-store.md) differs. The invariant extends to it without a change of `FILE.log`:
 
 1. **The queue is a second file,** `FILE.queue`, with mode 0600 and append-only, because it holds environments and must not be rotated. A record is a length,
    a checksum, a format version, the tree's first incarnation, and a `SubmissionEntry` or `JobEntry` with host names and wall-clock times. Those tables

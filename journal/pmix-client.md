@@ -49,8 +49,7 @@ The loader prints an error for an audit module that it cannot open, and has no w
 | Open MPI 5.0, 2 x 16 | 4.35 to 4.82 | 4.58 to 4.61 | 4.22 to 4.49 |
 | `true`, 4 x 64 | 0.28 to 0.30 | 0.28 to 0.29 | 0.30 to 0.34 |
 
-So the audit module costs about 0.1 ms per program. Nothing is tuned yet: Open MPI polls during its fences, each client gets the whole description of the
-job, and the first client of a node waits for `banyan-hwloc` even if it never asks for the topology.
+So the audit module costs about 0.1 ms per program. These figures precede [the tuning](open-mpi-start.md).
 
 mpi4py 3.1.4's own tests, without those of spawn and connect, gave 19 errors in 1,358 tests on two nodes. All are in `test_win`, which has 19 under release 0.3.0 too.
 In 36 jobs a rank, a daemon or `banyan-hwloc` was killed or paused during `MPI_Init`: each ended with the right status and left no file.

@@ -53,9 +53,4 @@ At 1,000 x 2 the fence took 0.57 s from the last entry, and the root received 0.
 at 5.4 s and had read their values at 6.4 s. Without the window, the table on a link of 50 Mbit/s made the root suspect all nodes
 (`test_backup_on_a_slow_link_delays_no_heartbeat`).
 
-## Leads for the next step
-
-- `may_need_backup` is the only switch: once it admits `auto`, the default streams with the backup.
-- A launch host behind a firewall that drops packets costs the first fence up to 8 s. `auto` should give up at the first failed dial.
-- `auto` reserves the whole table on every node, which 2.1 GB at 32 nodes per machine exceeds.
-- Every node has a link to the backup. Gateways could upload for their machine.
+[default-fence.md](default-fence.md) has since made the default stream with the backup.

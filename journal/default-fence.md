@@ -1,0 +1,80 @@
+# The default fence streams, and samples its readers
+
+## Problem
+
+The default sent the table to every node: 14.8 to 18.6 s for `sparse` at 2,000 x 64, against 5 to 7 s with `stream`. The [backup](fence-backup.md) made streaming
+safe, but not cheap for every reader: 150 scattered reads took 2.2 times as long as `collect`, and the [best earlier policy](not-landed/demand-sampling.md) 1.5 to 1.8
+times for dense reads.
+
+"Rig" is 2,000 x 64 on 250 two-core VMs, one launch each unless several are listed. "Local" is 11 CPUs of a machine with heavy other load, so only its CPU time counts.
+
+## Rent or buy
+
+A rule that knows only past misses and buys the table at the break-even point takes twice the best time just above that point. One that buys after a fifth of it loses
+at 150 reads. Buying a fraction is no better: for a known demand the cost is linear in the fraction. So a rule must learn the demand without paying for it.
+
+Misses are limited by CPU time, so a few readers on otherwise idle machines are about ten times as fast as all together. The earlier attempt had a sample on every
+node, which is itself a load, and its nodes joined the transfer one by one. Now 32 nodes sample for the whole job, all other readers wait, and the root starts the transfer on all nodes at once.
+
+| Design | Result |
+|---|---|
+| A node holds its busy readers until the root's estimate; samples report on their own | A unit test in which only some nodes read waited for the 0.7 s timeout, because idle samples never report. Not landed |
+| The root starts the hold, and fixed ranks are the sample (dca589fe, replaced in 9de5aebc) | Rig: 28.1 s with 2,000 reads by every eighth rank. Too few samples were heavy, so each node paid its own threshold and pulled along the routes |
+| Busy only after 32 misses | Local 256 x 32, 1,000 reads: 74.7 CPU s. With "or an eighth of the table's cost": 60.5. `collect` took 43 for `sparse` |
+| Only the root's probe starts a hold | Local 600 x 8, `table`: 75.1 CPU s against 56.8 for `collect`; the readers' own load delayed the samples by 1.6 s. Holding ahead of the probe: 65.9 |
+| **The first busy reader of a sampled node, weighted by that node's busy readers** | below |
+
+## Costs
+
+All are in bytes of bulk transfer (`stream_plan.hpp`), calibrated on the slowest VMs, which decide a launch.
+
+| Rig, seconds after the fence | Median VM | Slowest VM, half of whose time is stolen |
+|---|---|---|
+| 150 scattered reads as misses, two launches | 4.9, 6.1 | 13.4, 20.3 |
+| `table` over the transfer graph | 8.0 | 15.5 |
+| Runs of 200 ranks along the routes | 4.1 | 11.4 |
+| One rank's 2,000 scattered reads as misses | | 22.8 |
+
+So the break-even point is at 115 to 170 reads on the slowest VM and over 200 on the median one, and the sample is heavy from about 165. They are constants because a node cannot measure
+the price of a transfer in which all nodes take part before that has started; auto-fence.md's probe was wrong tenfold. What is measured is the demand, the share of
+misses that a node's readers have in common, and the timeouts.
+
+Wrong guesses:
+
+- I priced a miss at 8 KB from a local profile. The rig's price is 20 to 30 KB, and 300 reads were fetched and not done at 35 s.
+- The table's price was its bytes. Local 2,000 x 1 then pulled its 4 MB, in 12 s against 4.4 s of misses: each contribution and the graph's links cost too. A table that can be pushed is now collected.
+- Three fences of 64-byte values streamed, and took 12.1 s against 10.7. Half of that table was the charge for an index that one record per rank does not need.
+
+## A slow or unreachable launch host
+
+The uploads race with a collection, which starts once they are late by the time that a fast network would need for it. That also covers a firewall, without
+any test of reachability. Seconds from the last entry to the success in the simulator, for 128 nodes and 131 MB, with a patch that gave the launch host its own rate:
+
+| Gbit/s: launch host, nodes | `collect` | `stream` | **`auto`** |
+|---|---|---|---|
+| 1, 25 | 0.20 | 1.06 | 0.43 |
+| 25, 25 | 0.20 | 0.08 | 0.08 |
+| 1, 1 | 1.76 | 1.07 | 1.06 |
+
+The first row's loss is the minimum timeout of 0.25 s. Racing from the start would remove it, but send every node part of the table in every job.
+
+## The backup's time
+
+It allocates the expected table while the tree forms, and gateways upload for their groups: 250 links instead of 2,000. These were not measured apart. With both, the rig's fence still
+ended 1.9 to 2.1 s after the median machine's entry, whenever the last one entered. The backup's VM also starts 512 ranks, and was idle for a quarter of that time, so the window now follows 100 ms instead of 50.
+
+At 16,000 nodes the backup refused to start, because it asked for two descriptors per node of a limit of 20,000. The fence then collected, and exceeded the stores.
+
+## A table past the limit
+
+A million ranks put 2.1 GB, and a node that shares its machine with 31 others may store 340 MB. Values cannot be evicted, because a get returns a pointer into the store. So such a table streams only
+if it fits the other nodes' shares, which a node's fetched values then use. With one node per machine, or with `--store-limit`, the table must fit as before. If all nodes of one machine
+read most of such a table, their gets fail; no design avoids that without sharing memory between the nodes.
+
+## Not built
+
+| Idea | Why |
+|---|---|
+| A cheaper bulk transfer | Of a VM's daemons, first touches take 42%, AES-GCM 14% and copies 7%. Only not storing the table avoids the first |
+| Success before the 16 copies | It reorders the slowest VM's work, and removes none |
+| A slow machine buys by its own costs | Alone it needs 11 s for one node's table, no less than its share of the common transfer |

@@ -1,4 +1,4 @@
-# Two orders of causes that stay wrong
+# Two orders of causes that were wrong
 
 ## An abort and an exit on a node that misses its announcement
 
@@ -24,5 +24,15 @@ for clock drift. `delayed_failure_loses_to_later_kill` prolongs the preparation 
 **Attempt.** Time the failure from the receipt of `StartJob`. That script then passed 3 of 3 runs. But the node's reference now follows the root's, so a smaller offset proves nothing:
 in `delayed_start_keeps_earlier_kill`, 6 of 6 runs blamed a rank that the `kill` itself had ended. Without the change, 7 of 7 named the `kill`. It was dropped.
 
-Only a lead below one message delay cannot be known, so this is no limit of the design. A vote that the root repeats every few seconds, and whenever the last one was slow, would
-give a recent and tight reference. It costs each running job a periodic announcement and an update of its record, and was not built.
+**Fix: sync points** (`core/job/sync_points.hpp`). A reference is sound only if it is a vote: each node's time precedes the root's, by at most the round trip. The root now keeps the vote
+with the least error, and repeats it: every 20 s against drift, and after 0.1, 0.4, 1.6 and 6.4 s while the error exceeds 25 ms. If the error exceeds that interval, it repeats it at once, together with `StartJob`.
+The first estimate had counted an update of the job's record for each vote. None is needed: only a cause names its sync point, nodes keep the best and the newest, and the series ends with the first cause.
+
+| Rejected on paper | Why |
+|---|---|
+| The lease's relation between rounds and a node's clock | Its error is 2.5 rounds, or 0.5 s, and it crosses threads. |
+| A round trip after the cause, to a node that then serves as a witness | The failing node is the one that cannot answer, and a job on one node has no other. |
+| One series for the whole tree | Any slow node would loosen every job's reference. |
+
+`JobFailoverTest` has a preparation of 2 s and a run of 1,000 s, each with a lead of 100 ms: all 40 cases fail without the series, and pass with it. A failure 1 ms after the `kill` never wins, whichever
+vote is slow. Both scripts pass. What remains is a lead below the best recent round trip plus 50 ms.

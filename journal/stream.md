@@ -1,6 +1,6 @@
 # Streamed fences
 
-The [backup](fence-backup.md) has since replaced the repair and the background transfer that this describes.
+The [backup](fence-backup.md) has since replaced the repair and the background transfer that this describes. [Later](miss-cost.md), the copies moved to the gateways and batches changed.
 
 ## Problem
 

@@ -10,7 +10,7 @@
 
 namespace banyan::pmi {
 
-bool has_mpich_with_long_lines(pid_t pid) {
+bool has_mpich_4_2_or_later(pid_t pid) {
   constexpr int kFirstAbiVersion = 4;  // MPICH 4.2; Intel MPI and Cray MPICH have 0
   const std::string memory_map = os::read_proc_file(fmt::format("/proc/{}/maps", pid));
   int abi_version = 0;

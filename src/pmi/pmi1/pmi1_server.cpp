@@ -25,6 +25,8 @@ using RequestKind = ReaderScheduler::RequestKind;
 constexpr size_t kMaxLongMappingSize = size_t{128} << 10;
 // MPICH 4.1 and later read this file instead of the configuration space of every PCI device.
 constexpr std::string_view kTopologyFileKey = "PMI_hwloc_xmlfile";
+// Lets the ranks load their libraries, and spares short jobs the check.
+constexpr std::chrono::milliseconds kPrefetchDelay{50};
 
 bool has_variable(const wire::JobSpecT& spec, std::string_view name) {
   return os::find_variable(spec.environment, name) ||
@@ -101,7 +103,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
 
   size_t select_value_capacity(bool has_long_lines) override {
     reads_long_mapping_ =
-        server_.long_process_mapping_ && (has_long_lines || has_mpich_with_long_lines(sender_pid_));
+        server_.long_process_mapping_ && (has_long_lines || has_mpich_4_2_or_later(sender_pid_));
     return reads_long_mapping_ ? server_.long_value_capacity_ : pmi1::kValueCapacity;
   }
 
@@ -173,6 +175,8 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
 
 Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed, uint32_t machine_node_count)
     : context_(context),
+      has_cpu_per_rank_(!is_oversubscribed),
+      prefetch_timer_(context.get_scheduler()),
       job_variables_{fmt::format("PMI_SIZE={}", context.get_job().map.get_rank_count())},
       process_mapping_(format_process_mapping(context.get_job().map)),
       reader_scheduler_(
@@ -206,6 +210,9 @@ void Pmi1Server::attach_rank(Rank rank, os::FileDescriptor socket) {
   const auto connection = std::make_shared<Connection>(*this, rank, std::move(socket));
   connection->wait_for_requests();
   connections_[rank] = connection;
+  if (has_cpu_per_rank_ && connections_.size() > 1) {
+    prefetch_timer_.start_unless_pending(kPrefetchDelay, [this] { prefetch_topology(); });
+  }
 }
 
 void Pmi1Server::detach_rank(Rank rank) {
@@ -231,14 +238,29 @@ bool Pmi1Server::defer_topology_get(std::function<void()> on_exported) {
   if (context_.get_job().local_ranks.size() == 1) topology_path_ = "";
   if (topology_path_) return false;
   topology_waiters_.push_back(std::move(on_exported));
-  if (topology_helper_) return true;
+  export_topology();
+  return true;
+}
+
+// Libraries can spend long before MPI_Init, as UCX does with 0.4 s. The helper then runs meanwhile.
+void Pmi1Server::prefetch_topology() {
+  if (key_space_ || connections_.empty() ||
+      std::ranges::none_of(context_.list_rank_processes(connections_.begin()->first),
+                           has_mpich_4_2_or_later)) {
+    return;
+  }
+  start_service();
+  export_topology();
+}
+
+void Pmi1Server::export_topology() {
+  if (topology_helper_) return;
   const std::string path = context_.get_session_directory() + kCompleteXmlTopologySuffix;
   topology_helper_.emplace(context_, std::vector{path}, [this](const std::string& output) {
     topology_helper_.reset();
     topology_path_ = output;
     for (const auto& complete_get : std::exchange(topology_waiters_, {})) complete_get();
   });
-  return true;
 }
 
 void Pmi1Server::start_service() {

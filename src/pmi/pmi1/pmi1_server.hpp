@@ -33,8 +33,12 @@ class Pmi1Server final : private ReaderScheduler::Host {
   void start_service();
   // Returns true if topology_path_ is not known yet. `on_exported` then follows.
   bool defer_topology_get(std::function<void()> on_exported);
+  void prefetch_topology();
+  void export_topology();
 
   JobContext& context_;
+  bool has_cpu_per_rank_;
+  Timer prefetch_timer_;
   std::vector<std::string> job_variables_;
   std::optional<std::string> process_mapping_;
   // In place of process_mapping_, for clients that read long lines.

@@ -1,9 +1,12 @@
 """What differs between MPI libraries, with Debian's and conda-forge's."""
 
+import json
 import re
 import sys
+import time
 
 import pytest
+from harness import BANYAN, wait_until
 from harness.mpi import (
     ALL_COMPILERS,
     CONDA_LIBRARIES,
@@ -126,6 +129,36 @@ def test_rank_that_is_killed_in_mpi_init_leaves_no_files(mpi, program, tmp_path_
     directory = tmp_path_factory.mktemp("preload")
     library = compile_program("cc", "kill_before_unlink.c", directory, "-shared", "-fPIC")
     mpi.run_job("-n", 2, "--env", f"LD_PRELOAD={library}", program, "describe").assert_failure(137)
+    assert mpi.list_files() == []
+
+
+@with_libraries(ALL_COMPILERS.keys() - OPEN_MPI_LIBRARIES)
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_node_fails_while_its_ranks_are_in_mpi_init(banyan, mpi, program, tmp_path_factory, fault):
+    """The last node's ranks start during the fault."""
+    gate = tmp_path_factory.mktemp("gate") / "open"
+    script = '[ $BANYAN_RANK -lt 4 ] || until [ -e "$1" ]; do sleep 0.02; done; exec "$0" describe'
+    job = mpi.start_job("--local-nodes=3", "--ppn=2", "sh", "-c", script, program, gate)
+
+    def list_missing_ranks():
+        options = mpi.make_runner_options()
+        result = banyan.start_command(BANYAN, "status", "--json", **options).wait_for_exit()
+        jobs = [entry for tree in json.loads(result.stdout)["trees"] for entry in tree["jobs"]]
+        return [fence["missing_ranks"] for entry in jobs for fence in entry["open_fences"]]
+
+    wait_until(lambda: list_missing_ranks() == [[4, 5]], "the other ranks wait in MPI_Init")
+    daemon = job.find_daemon(1)
+    daemon.kill() if fault == "kill" else daemon.suspend()
+    gate.touch()
+    if fault == "kill":
+        assert job.wait_for_exit(timeout_s=15).assert_failure(125, "node 1").stdout == ""
+    else:
+        time.sleep(2)
+        assert job.read_stdout() == ""
+        daemon.resume()
+        lines = job.wait_for_exit().assert_success().get_sorted_lines()
+        assert lines == describe_ranks([[0, 1], [2, 3], [4, 5]])
+    wait_until(lambda: not job.find_processes(), "the job's processes exit")
     assert mpi.list_files() == []
 
 

@@ -1,5 +1,6 @@
 """PMI-1's keys, long process mappings, and libpmi."""
 
+import os
 import subprocess
 import sys
 from collections import Counter
@@ -8,6 +9,7 @@ import pytest
 from harness import BUILD_DIRECTORY, IS_SANITIZER_BUILD
 from harness.mpi import (
     ALL_COMPILERS,
+    CONDA_DIRECTORY,
     CONDA_LIBRARIES,
     SOURCE_DIRECTORY,
     compile_program,
@@ -91,6 +93,14 @@ def test_ranks_of_a_node_share_a_topology_file(mpi):
     line_counts = Counter(result.stdout.splitlines())
     assert [(line.split()[1], count) for line, count in line_counts.items()] == 2 * [("5", 3)]
     assert mpi.list_files() == []
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="requires a CPU per rank")
+def test_topology_file_is_written_before_mpich_asks(mpi):
+    library = CONDA_DIRECTORY / "mpich5/lib/libmpi.so.12"
+    script = "until [ -s $I_MPI_SHM_FILE_PREFIX_4K/complete-topology.xml ]; do :; done"
+    options = ("-n", 2, "--time-limit=20s", "--env", f"LD_PRELOAD={library}")
+    mpi.run_job(*options, "sh", "-c", script).assert_success()
 
 
 def test_truncated_topology_file_is_not_offered(mpi):

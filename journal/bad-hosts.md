@@ -30,10 +30,28 @@ The changes were measured together. Milliseconds until the commit, simulated wit
 Over 60 seeds of 1,000 nodes, dead hosts alone cost 344 to 591 ms with serial spawns, and over 500 ms in four seeds; with slow hosts too, the excess was at most 299 ms. A shorter
 wait would meet the goal, but replace healthy hosts of a busy machine more often. Adjacent dead hosts cost up to 0.62 s. At the target the slow hosts outnumber the spares that are left, so their 3 s remain.
 
+On 250 VMs, one launch of 1,984 nodes with 12 dead and 40 slow ones committed after 3.51 s. Healthy launches there took 0.84 to 1.56 s.
+
+## Hosts with several nodes
+
+The test machines emulate 8 or 64 nodes each, and a fault of a machine hits all of them. Subtrees began anywhere in a host, so each of its nodes was tried from another host, one after
+the other, and every attempt on a slow host ended later. Subtrees now begin at a host's first node, and the schedule counts hosts. The host's other nodes go to its second daemon if the first is
+overdue, and then stay there for 5 s. Milliseconds until the commit, range of 16 seeds, with the changes above in both columns:
+
+| Launch | Before | After |
+|---|---|---|
+| 2,000 nodes, 8 per host | 571 | 570 |
+| One hung and one refusing host | 1,037 to 1,514 | 963 to 1,088 |
+| And five that are 2 s slow | 3,166 to 3,715 | 3,038 to 3,187 |
+| 4,096 nodes, 64 per host | 669 | 671 |
+| One hung and one refusing host | 1,590 to 4,117 | 1,014 to 1,139 |
+| And five that are 2 s slow | 5,567 to 7,665 | 3,120 to 3,369 |
+
+That is up to 0.7 s above the slow hosts' delay, so the goal is missed here too. The target's faults of single nodes, on hosts of 64, take 3,666 to 3,841 ms over seven seeds.
+
 ## Not built
 
-- **Reserving a host's further nodes for its first daemon**, or letting a late daemon take them over. It suits a slow machine with several nodes, but one hung node would then
-  cost up to 64 spares, and two adjacent slow nodes twice their delay. Real hosts have one node.
+- **Holding a host's nodes for its first daemon.** One hung node of the 64 would then delay the others by the whole timeout, in most launches of the target.
 - **Failing early without spares.** A login of 15 s works today. The root names the hosts after 4 s without a callback instead, and `--launch-timeout` still decides.
 
 ## Spares on emulated nodes

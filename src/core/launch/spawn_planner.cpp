@@ -54,8 +54,9 @@ uint32_t compute_serial_share(uint32_t slot_count, SpawnCosts costs) {
 
 }  // namespace
 
-SpawnPlanner::SpawnPlanner(uint32_t concurrency)
-    : max_round_width_(std::clamp(concurrency, 1U, kMaxRoundWidth)) {}
+SpawnPlanner::SpawnPlanner(uint32_t concurrency, HostSlotFinder find_host_slots)
+    : find_host_slots_(std::move(find_host_slots)),
+      max_round_width_(std::clamp(concurrency, 1U, kMaxRoundWidth)) {}
 
 void SpawnPlanner::add_slots(IndexRange slots) {
   if (slots.size() == 0) return;
@@ -75,7 +76,10 @@ IndexRange SpawnPlanner::take_subtree(SpawnCosts costs) {
     direct_slots_.erase(slot);
     return {slot, slot + 1};
   }
-  const uint32_t slot_count = free_slots_.size();
+  const IndexRange longest_run = std::ranges::max(free_slots_.get_ranges(), {}, &IndexRange::size);
+  // Other hosts come first, so the schedule is that of one slot per host.
+  const uint32_t host_size = find_host_slots_(longest_run.end - 1).size();
+  const uint32_t slot_count = std::max(free_slots_.size() / host_size, 1U);
   if (spawns_left_in_round_ == 0) {
     spawns_left_in_round_ = choose_round_width(slot_count, max_round_width_);
   }
@@ -86,15 +90,24 @@ IndexRange SpawnPlanner::take_subtree(SpawnCosts costs) {
     share = compute_serial_share(slot_count, costs);
   }
   --spawns_left_in_round_;
-  const IndexRange longest_run = std::ranges::max(free_slots_.get_ranges(), {}, &IndexRange::size);
+  share *= host_size;
   // Adjacent hosts often fail together, as in a rack. Trying them in turn would hold up the run.
   if (twice_released_slots_.contains(longest_run.first)) {
     share = std::min(share, longest_run.size() / 2);
   }
-  const IndexRange subtree{longest_run.end - std::clamp(share, 1U, longest_run.size()),
-                           longest_run.end};
+  const IndexRange subtree{
+      align_to_host(longest_run.end - std::clamp(share, 1U, longest_run.size()), longest_run),
+      longest_run.end};
   free_slots_ = free_slots_ - IndexSet(subtree);
   return subtree;
+}
+
+// Returns the nearer end of the host of `slot`, within `run`. A host whose first slot is outside
+// `run` has been tried already, so it gets no other host.
+uint32_t SpawnPlanner::align_to_host(uint32_t slot, IndexRange run) const {
+  const IndexRange host = find_host_slots_(slot);
+  if (host.end >= run.end) return std::max(host.first, run.first);
+  return host.first < run.first || host.end - slot < slot - host.first ? host.end : host.first;
 }
 
 uint32_t SpawnPlanner::take_prefix(IndexRange slots) {

@@ -5,6 +5,8 @@
 // does not wait for its children to start is ahead of them, and so keeps more than half.
 #pragma once
 
+#include <functional>
+
 #include "core/base/index_set.hpp"
 #include "core/base/scheduler.hpp"
 
@@ -15,9 +17,12 @@ struct SpawnCosts {
   Duration start_latency;  // from the end of the delay to the callback
 };
 
+// The consecutive slots, `slot` among them, that one daemon on their host should start by itself.
+using HostSlotFinder = std::function<IndexRange(uint32_t slot)>;
+
 class SpawnPlanner {
  public:
-  explicit SpawnPlanner(uint32_t concurrency);
+  SpawnPlanner(uint32_t concurrency, HostSlotFinder find_host_slots);
 
   void add_slots(IndexRange slots);
   // Adds the slots that were reserved for a child that is overdue or has failed.
@@ -34,6 +39,9 @@ class SpawnPlanner {
   IndexSet take_all_slots();
 
  private:
+  uint32_t align_to_host(uint32_t slot, IndexRange run) const;
+
+  HostSlotFinder find_host_slots_;
   uint32_t max_round_width_;
   uint32_t spawns_left_in_round_ = 0;
   IndexSet free_slots_;

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr int kOverdueFactor = 4;
 constexpr Duration kMinOverdueTimeout = 100ms;
 constexpr Duration kInitialOverdueTimeout = 1s;
+// Bounds the delay of a healthy host's slots after two of its spawns have hung.
+constexpr Duration kHoldTimeout = 5s;
 
 uint32_t get_concurrency(const wire::TreeOptionsT& options) {
   // One step starts all hosts.
@@ -27,13 +29,15 @@ uint32_t get_concurrency(const wire::TreeOptionsT& options) {
 }  // namespace
 
 SpawnQueue::SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
-                       std::function<void(IndexRange)> start_child)
+                       std::function<void(IndexRange)> start_child,
+                       const HostSlotFinder& find_host_slots)
     : scheduler_(scheduler),
       concurrency_(get_concurrency(options)),
       is_flat_(options.spawn_method == wire::SpawnMethod::Slurm),
       spawn_delay_(options.spawn_delay_us),
       start_child_(std::move(start_child)),
-      planner_(concurrency_),
+      find_host_slots_(find_host_slots),
+      planner_(concurrency_, find_host_slots),
       timer_(scheduler) {}
 
 void SpawnQueue::add_slots(IndexRange slots, const IndexSet& direct_slots,
@@ -66,7 +70,7 @@ std::optional<IndexRange> SpawnQueue::accept_callback(SlotIndex slot) {
   IndexRange subtree = spawn.subtree;
   if (spawn.is_overdue) {
     --overdue_count_;
-    subtree.end = planner_.take_prefix({slot + 1, subtree.end});
+    subtree.end = planner_.take_prefix({slot + 1 + spawn.held_slots.size(), subtree.end});
   }
   record_callback_latency(scheduler_.get_time() - spawn.child_start_time);
   schedule_update();
@@ -74,7 +78,9 @@ std::optional<IndexRange> SpawnQueue::accept_callback(SlotIndex slot) {
 }
 
 void SpawnQueue::remove_spawn(SlotIndex slot) {
-  release_reservation(started_spawns_.at(slot));
+  Spawn& spawn = started_spawns_.at(slot);
+  release_reservation(spawn);
+  planner_.add_direct_slots(IndexSet(spawn.held_slots));
   started_spawns_.erase(slot);
   --overdue_count_;
   schedule_update();
@@ -98,9 +104,9 @@ Duration SpawnQueue::get_mean_callback_latency() const {
 // Starts at most one child, so that callbacks are answered between spawns.
 void SpawnQueue::update_spawns() {
   for (auto& [slot, spawn] : started_spawns_) {
-    if (!spawn.is_overdue && get_overdue_time(spawn) <= scheduler_.get_time()) {
-      release_reservation(spawn);
-    }
+    if (get_release_time(spawn) > scheduler_.get_time()) continue;
+    planner_.add_slots(std::exchange(spawn.held_slots, {}));
+    release_reservation(spawn);
   }
   while (can_begin_spawn()) begin_spawn();
   if (!delayed_spawns_.empty() &&
@@ -121,7 +127,7 @@ void SpawnQueue::schedule_update() {
     due_time = std::min(due_time, delayed_spawns_.front().child_start_time);
   }
   for (const auto& [slot, spawn] : started_spawns_) {
-    if (!spawn.is_overdue) due_time = std::min(due_time, get_overdue_time(spawn));
+    due_time = std::min(due_time, get_release_time(spawn));
   }
   if (due_time == TimePoint::max()) {
     timer_.cancel();
@@ -146,12 +152,17 @@ void SpawnQueue::begin_spawn() {
 void SpawnQueue::release_reservation(Spawn& spawn) {
   if (std::exchange(spawn.is_overdue, true)) return;
   ++overdue_count_;
-  planner_.release_slots({spawn.subtree.first + 1, spawn.subtree.end});
+  const auto [slot, end] = spawn.subtree;
+  if (const IndexRange host = find_host_slots_(slot); host.first < slot) {
+    spawn.held_slots = {slot + 1, std::min(host.end, end)};
+  }
+  planner_.release_slots({slot + 1 + spawn.held_slots.size(), end});
 }
 
-TimePoint SpawnQueue::get_overdue_time(const Spawn& spawn) const {
+TimePoint SpawnQueue::get_release_time(const Spawn& spawn) const {
   if (are_callbacks_deferred_) return TimePoint::max();
-  return spawn.child_start_time + get_overdue_timeout();
+  if (!spawn.is_overdue) return spawn.child_start_time + get_overdue_timeout();
+  return spawn.held_slots.size() == 0 ? TimePoint::max() : spawn.child_start_time + kHoldTimeout;
 }
 
 Duration SpawnQueue::get_overdue_timeout() const {

@@ -3,6 +3,9 @@
 // A spawn counts against the concurrency until its child calls back or is overdue. With a spawn
 // delay it counts for exactly that delay instead, at whose end the child starts. The slots reserved
 // for an overdue child go back to the planner; if it calls back later, it gets those that are left.
+//
+// The further slots of a host go to its first daemon. If that fails, they go to its second, and if
+// that is overdue too, they stay reserved for it: each later spawn on a slow host would end later.
 #pragma once
 
 #include <deque>
@@ -17,7 +20,7 @@ namespace banyan {
 class SpawnQueue {
  public:
   SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
-             std::function<void(IndexRange)> start_child);
+             std::function<void(IndexRange)> start_child, const HostSlotFinder& find_host_slots);
 
   // No child gets the subset direct_slots. callback_latency is a first estimate, or zero if there
   // is none.
@@ -48,6 +51,7 @@ class SpawnQueue {
     IndexRange subtree;
     TimePoint child_start_time;
     bool is_overdue = false;
+    IndexRange held_slots;  // of an overdue spawn, on its own host
   };
 
   void update_spawns();
@@ -55,7 +59,8 @@ class SpawnQueue {
   bool can_begin_spawn() const;
   void begin_spawn();
   void release_reservation(Spawn& spawn);
-  TimePoint get_overdue_time(const Spawn& spawn) const;
+  // Of its reservation, or of its held slots.
+  TimePoint get_release_time(const Spawn& spawn) const;
   Duration get_overdue_timeout() const;
 
   Scheduler& scheduler_;
@@ -65,6 +70,7 @@ class SpawnQueue {
   bool is_stopped_ = false;
   Duration spawn_delay_;
   std::function<void(IndexRange)> start_child_;
+  HostSlotFinder find_host_slots_;
   SpawnPlanner planner_;
   std::deque<Spawn> delayed_spawns_;
   std::map<SlotIndex, Spawn> started_spawns_;

@@ -35,8 +35,22 @@ SpawnTree::SpawnTree(const LaunchPorts& ports, const NodeEntry& self, const wire
 SpawnTree::~SpawnTree() { abort_subtree(); }
 
 std::unique_ptr<SpawnQueue> SpawnTree::create_spawn_queue() {
-  return std::make_unique<SpawnQueue>(ports_.scheduler, get_options(),
-                                      [this](IndexRange subtree) { start_child(subtree); });
+  return std::make_unique<SpawnQueue>(
+      ports_.scheduler, get_options(), [this](IndexRange subtree) { start_child(subtree); },
+      [this](SlotIndex slot) { return find_host_slots(slot); });
+}
+
+IndexRange SpawnTree::find_host_slots(SlotIndex slot) const {
+  IndexRange slots{slot, slot + 1};
+  const wire::SpawnMethod method = get_options().spawn_method;
+  const std::string& host = get_host(slot);
+  if ((method != wire::SpawnMethod::Ssh && method != wire::SpawnMethod::Agent) ||
+      get_options().nodes_per_host == 1 || host == own_host_) {
+    return slots;
+  }
+  while (slots.first > first_slot_ && get_host(slots.first - 1) == host) --slots.first;
+  while (slots.end - first_slot_ < hosts_.size() && get_host(slots.end) == host) ++slots.end;
+  return slots;
 }
 
 void SpawnTree::start_expected_subtree(SlotIndex first_slot, std::vector<std::string> hosts,

@@ -102,6 +102,7 @@ class SpawnTree : protected LinkHandler {
 
   bool is_preparing() const { return spawn_queue_ != nullptr; }
   std::unique_ptr<SpawnQueue> create_spawn_queue();
+  IndexRange find_host_slots(SlotIndex slot) const;
   void queue_hosts(SlotIndex first_slot, std::vector<std::string> hosts, Duration callback_latency);
   wire::AssignmentT make_assignment(IndexRange subtree) const;
   void handle_spawn_failure(SlotIndex slot, const std::string& cause);

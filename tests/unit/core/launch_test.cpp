@@ -673,6 +673,46 @@ TEST(BadHosts, AdjacentOnesAreNotTriedInTurn) {
   }
 }
 
+// Serial spawns through agents. A fault of a host affects every spawn from another host.
+Duration launch_on_large_hosts(const std::map<uint32_t, SpawnBehavior>& host_behaviors,
+                               const std::map<SlotIndex, SpawnBehavior>& slot_behaviors,
+                               uint32_t spare_count) {
+  constexpr uint32_t kNodesPerHost = 64;
+  Cluster cluster(31 * kNodesPerHost, 1, {.delay = 500us});
+  for (SlotIndex slot = 0; slot < cluster.spec.hosts.size(); ++slot) {
+    cluster.spec.hosts[slot] = fmt::format("h{}", slot / kNodesPerHost);
+  }
+  cluster.spec.options->spawn_method = wire::SpawnMethod::Agent;
+  cluster.spec.options->nodes_per_host = kNodesPerHost;
+  cluster.spec.options->spare_node_count = spare_count;
+  cluster.hosts.choose_behavior = [&](ProcessIndex parent, const wire::TicketT& ticket) {
+    const uint32_t host = ticket.slot / kNodesPerHost;
+    const bool is_remote =
+        parent == kRootProcess || cluster.processes.at(parent).slot / kNodesPerHost != host;
+    if (is_remote && host_behaviors.contains(host)) return host_behaviors.at(host);
+    return slot_behaviors.contains(ticket.slot) ? slot_behaviors.at(ticket.slot) : SpawnBehavior{};
+  };
+  cluster.launch_and_run_for(8s);
+  EXPECT_TRUE(cluster.get_root().node);
+  return cluster.get_root().commit_latency;
+}
+
+TEST(BadHosts, WithManyNodesAreNotTriedOncePerNode) {
+  const Duration latency = launch_on_large_hosts({}, {}, 128);
+  EXPECT_LT(latency / 1ms, 12 * 50);
+  for (const uint32_t host : {0, 7, 15, 22}) {
+    std::map<uint32_t, SpawnBehavior> behaviors{{host, kHungSpawn}, {host + 4, kRefusedSpawn}};
+    EXPECT_LT((launch_on_large_hosts(behaviors, {}, 128) - latency) / 1ms, 600) << host;
+    behaviors[host + 1].latency = 2s;
+    EXPECT_LT((launch_on_large_hosts(behaviors, {}, 128) - latency) / 1ms, 2750) << host;
+  }
+}
+
+TEST(BadHosts, HungSpawnsDoNotCostTheOtherNodesOfTheirHost) {
+  EXPECT_LT(launch_on_large_hosts({}, {{960, kHungSpawn}}, 1) / 1ms, 1200);
+  EXPECT_LT(launch_on_large_hosts({}, {{960, kHungSpawn}, {961, kHungSpawn}}, 2) / 1ms, 6500);
+}
+
 TEST(SpareNodes, ReplaceSlowHostsThatKeepCallingBack) {
   Cluster cluster(240);
   cluster.spec.options->spare_node_count = 40;

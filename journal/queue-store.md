@@ -52,7 +52,7 @@ Four local nodes with four slots, on three CPUs of a machine with a load average
 | `run --detach true`, median of 60, ms | 18.6, 12.0, 10.2 | 15.5, 14.1, 17.0 | 11.3, 11.3, 10.9 |
 | 2,000 members of `true`, s | 4.22, 4.30, 4.38 | 5.28, 3.88, 4.01 | 3.73, 3.76, 3.72 |
 
-So the syncs cost a single job 3 to 6 ms on that disk, and an ensemble 3 to 7%, with one run at 40%.
+So the syncs cost a single job 3 to 6 ms on that disk, and an ensemble 3 to 8%, with one run at 40%.
 
 `bench/queue_commands.py`, on the same machine, in seconds. The last column is a build whose queue holds 131,072 jobs; the product refuses more than 16,384.
 

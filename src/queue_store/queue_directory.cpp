@@ -208,8 +208,9 @@ void QueueDirectory::add_owner(const QueueOwner& owner, const std::string& tree_
                     encode_record(make_frame(wire::StoredTreeT{.tree_file = tree_file})),
                     IfExists::kFail);
   for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
-    if (entry.path().filename().string().starts_with(kTemporaryPrefix))
+    if (entry.path().filename().string().starts_with(kTemporaryPrefix)) {
       ::unlink(entry.path().c_str());
+    }
   }
 }
 

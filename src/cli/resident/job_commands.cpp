@@ -128,22 +128,48 @@ int report_logged_result(JobId job_id, const StoredOutcome& result, bool needs_r
   return result.exit_status == 0 ? kLaunchFailureStatus : result.exit_status;
 }
 
+StoredOutcomes find_missing_results(const std::string& tree_path, const std::vector<JobId>& job_ids,
+                                    JobResults& results, bool is_tree_running) {
+  std::set<JobId> missing_ids;
+  for (const JobId job_id : job_ids) {
+    if (!results[job_id]) missing_ids.insert(job_id);
+  }
+  if (missing_ids.empty()) return {};
+  return find_past_results(tree_path, missing_ids, is_tree_running);
+}
+
+void print_job_id(JobId job_id) {
+  fmt::print("{}\n", job_id);
+  os::check_result(std::fflush(stdout), "cannot write to stdout");
+}
+
+void print_messages(const wire::JobFinishedT& result) {
+  for (const std::string& warning : result.warnings) {
+    print_diagnostic("banyan: job {}: {}\n", result.job_id, warning);
+  }
+  if (result.exit_status == 0) return;
+  print_diagnostic("banyan: job {}: {}\n", result.job_id, result.reason);
+  print_diagnostic("{}", format_rank_states(result));
+}
+
 // The first of job_ids that `results` has, as a list.
-std::vector<JobId> select_first_job(const std::vector<JobId>& job_ids, const auto& results) {
+std::vector<JobId> select_first_job(const std::vector<JobId>& job_ids, const JobResults& results) {
   const auto job = std::ranges::find_if(job_ids, [&](JobId id) { return results.contains(id); });
   return job == job_ids.end() ? std::vector<JobId>() : std::vector{*job};
 }
 
-// The unfinished ones, in the order of submission. Throws if no job has the name.
+// The unfinished ones, or those that have ranks, in the order of submission. Throws if no job has
+// the name.
 std::vector<JobId> find_named_jobs(TreeClient& tree, const std::string& name,
-                                   const std::vector<JobId>& candidate_ids) {
+                                   const std::vector<JobId>& candidate_ids, bool needs_ranks) {
   const std::set<JobId> candidates(candidate_ids.begin(), candidate_ids.end());
   std::vector<JobId> job_ids;
   bool has_match = false;
   for (const wire::JobSummaryT& job : fetch_jobs(tree)) {
     if (job.name != name || (!candidates.empty() && !candidates.contains(job.job_id))) continue;
     has_match = true;
-    if (job.end_time_ms == 0) job_ids.push_back(job.job_id);
+    const bool has_ranks = job.phase != "queued" && job.phase != "preparing";
+    if (job.end_time_ms == 0 && (has_ranks || !needs_ranks)) job_ids.push_back(job.job_id);
   }
   if (has_match) return job_ids;
   throw std::runtime_error(fmt::format("{} has the name {:?}",
@@ -192,37 +218,23 @@ int execute_wait_command(const std::string& tree_path, std::vector<JobId> job_id
     }
     tree_failure = fmt::format("the tree file {} does not exist", tree_path);
   }
-  std::set<JobId> missing_jobs;
-  for (const JobId job_id : job_ids) {
-    if (!results[job_id]) missing_jobs.insert(job_id);
-  }
   const StoredOutcomes logged_results =
-      missing_jobs.empty()
-          ? StoredOutcomes()
-          : find_past_results(tree_path, missing_jobs, /*is_tree_running=*/!tree_failure);
+      find_missing_results(tree_path, job_ids, results, /*is_tree_running=*/!tree_failure);
   if (waits_for_any && tree_failure) {
     std::erase_if(job_ids, [&](JobId id) { return !results[id] && !logged_results.contains(id); });
-    if (job_ids.empty())
+    if (job_ids.empty()) {
       throw std::runtime_error("none of the jobs has a result, and " + *tree_failure);
-  }
-  if (waits_for_any) {
+    }
     job_ids.resize(1);
-    fmt::print("{}\n", job_ids.front());
-    os::check_result(std::fflush(stdout), "cannot write to stdout");
   }
+  if (waits_for_any) print_job_id(job_ids.front());
   int first_status = 0;
   for (const JobId job_id : job_ids) {
     int exit_status = kLaunchFailureStatus;
     if (const auto& result = results[job_id]) {
       exit_status = result->exit_status;
-      for (const std::string& warning : result->warnings) {
-        print_diagnostic("banyan: job {}: {}\n", job_id, warning);
-      }
       log_sync.add_result(*result);
-      if (exit_status != 0) {
-        print_diagnostic("banyan: job {}: {}\n", job_id, result->reason);
-        print_diagnostic("{}", format_rank_states(*result));
-      }
+      print_messages(*result);
       if (report) report->write_content(format_report(*result));
     } else if (const auto logged = logged_results.find(job_id); logged != logged_results.end()) {
       exit_status = report_logged_result(job_id, logged->second, report && !has_own_report);
@@ -241,11 +253,10 @@ int execute_kill_command(const std::string& tree_path, std::vector<JobId> job_id
                          const std::optional<std::string>& name, int signal_number) {
   if (job_ids.empty() && !name) throw UsageError("kill needs a JOB or --name; see --help");
   TreeClient tree(tree_path);
-  if (name) job_ids = find_named_jobs(tree, *name, job_ids);
+  const bool ends_jobs = std::set{SIGTERM, SIGINT, SIGQUIT, SIGKILL}.contains(signal_number);
+  if (name) job_ids = find_named_jobs(tree, *name, job_ids, /*needs_ranks=*/!ends_jobs);
   if (job_ids.empty()) return 0;
-  if (!std::set{SIGTERM, SIGINT, SIGQUIT, SIGKILL}.contains(signal_number)) {
-    return signal_jobs(tree, job_ids, signal_number);
-  }
+  if (!ends_jobs) return signal_jobs(tree, job_ids, signal_number);
   const wire::AbortJobT request{.exit_status = kSignalStatusBase + signal_number,
                                 .reason = "the job was ended by banyan kill",
                                 .signal_number = signal_number};

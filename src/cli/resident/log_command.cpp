@@ -61,16 +61,17 @@ void follow_file(const std::string& path, bool is_json) {
   for (EventFilter filter;; wait_for_next_poll()) {
     const std::set<std::string> lines = filter.select_new_lines(tail.read_new_content());
     print_events(lines, is_json);
-    if (!lines.empty() &&
-        parse_event_line(*lines.rbegin()).value_or(EventLine{}).type == "tree_stopped")
-      return;
+    if (lines.empty()) continue;
+    if (parse_event_line(*lines.rbegin()).value_or(EventLine{}).type == "tree_stopped") return;
   }
 }
 
 // Until the tree has ended. The root has the events that are not in this host's file.
 void follow_tree(const std::string& tree_path, bool is_json) {
-  if (!std::filesystem::exists(tree_path))
-    return print_events(read_tree_events(tree_path), is_json);
+  if (!std::filesystem::exists(tree_path)) {
+    print_events(read_tree_events(tree_path), is_json);
+    return;
+  }
   const uint64_t incarnation = read_tree_file(tree_path).root.incarnation;
   LogTail file_tail([path = get_event_log_path(tree_path)](size_t size_bytes) {
     return os::read_log_file(path, {.tail_size_bytes = size_bytes});

@@ -4,6 +4,10 @@
 namespace banyan {
 
 void JobQueue::import_queue(Root& root, StoredQueue queue, std::function<void()> on_imported) {
+  if (!queue.jobs.empty()) {
+    log_event(scheduler_, "queue_resumed", {}, "{} unfinished job(s) of the previous tree",
+              queue.count_unfinished_jobs());
+  }
   throttle_.attach_announcer(root.control_tree.announcer);
   const auto shared_queue = std::make_shared<const StoredQueue>(std::move(queue));
   RecordStore& records = root.control_tree.records;

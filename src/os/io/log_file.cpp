@@ -121,7 +121,7 @@ std::string read_log_file(const std::string& path, LogSelection selection) {
   const size_t max_size_bytes =
       selection.tail_size_bytes == 0 ? kMaxLogFileBytes : selection.tail_size_bytes;
   // In this order, a rotation between the reads repeats lines instead of omitting them.
-  const std::string content = read_content(path, max_size_bytes);
+  std::string content = read_content(path, max_size_bytes);
   if (selection.tail_size_bytes != 0 && content.size() >= max_size_bytes) return content;
   return read_content(get_previous_log_path(path), max_size_bytes) + content;
 }

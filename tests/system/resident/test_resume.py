@@ -71,6 +71,7 @@ def test_resume_restores_jobs_order_and_results(tree, end_tree):
     assert read_starts(tree) == ["first0", "urgent", "first1", "a", "b", "c", "late"]
     tree.run_command("wait", finished_job).assert_failure(3, "exited with status 3")
     assert [job["job_id"] for job in tree.list_jobs()] == [finished_job, first_job, *jobs]
+    assert "queue_resumed     6 unfinished job(s)" in tree.run_command("log").stdout
     assert (tree.directory / f"banyan-{first_job}.0.out.retry1").exists()
 
 

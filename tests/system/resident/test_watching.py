@@ -63,7 +63,9 @@ def test_follow_ends_with_a_cold_launch(banyan, tmp_path):
 
 
 def test_wait_any_returns_one_job_and_its_status(tree):
-    jobs = [start_waiting_job(tree, name, status) for name, status in zip("abc", (0, 3, 0))]
+    jobs = [
+        start_waiting_job(tree, name, status) for name, status in [("a", 0), ("b", 3), ("c", 0)]
+    ]
     waiter = tree.start_command("wait", "--any", *jobs)
     tree.find_root().kill()
     (tree.directory / "b").touch()
@@ -84,6 +86,8 @@ def test_kill_name_ends_only_the_jobs_of_that_name(tree):
     members = tree.start_detached_job(*options, "sleep", 600).split()
     tree.run_command("kill", "--name", "model", members[7], other_job).assert_success()
     assert len(tree.get_status()["jobs"]) == 8
+    # A signal that does not end a job is only for those that have ranks.
+    tree.run_command("kill", "--name", "model", "--signal", "CONT").assert_success()
     for _ in range(2):
         tree.run_command("kill", "--name", "model").assert_success()
     jobs = tree.list_jobs()

@@ -149,6 +149,12 @@ std::optional<TimePoint> MonitorThread::find_last_answer_time(const IndexSet& no
   return time;
 }
 
+void MonitorThread::request_joins(const Joins& joins) {
+  post_task([this, joins] {
+    if (auto* root = find_root_membership()) root->request_joins(joins);
+  });
+}
+
 void MonitorThread::set_nodes_suspended(bool is_suspended) {
   post_task([this, is_suspended] {
     if (auto* root = find_root_membership()) root->set_nodes_suspended(is_suspended);

@@ -47,6 +47,7 @@ class MonitorThread {
     return query_nodes(&RootMembership::get_unreachable_dead_nodes);
   }
   std::optional<TimePoint> find_last_answer_time(const IndexSet& nodes);
+  void request_joins(const Joins& joins);
   void set_nodes_suspended(bool is_suspended);
   void stop_membership();
   // Also stops accepting connections, but leaves the links open, so that no peer reconnects.

@@ -5,10 +5,10 @@
 
 #include "core/mesh/reliable_mesh.hpp"
 #include "core/messaging/messenger.hpp"
-#include "daemon/bootstrap.hpp"
 #include "daemon/event_log_writer.hpp"
 #include "daemon/monitor.hpp"
 #include "os/scheduling/busy_poller.hpp"
+#include "spawn/bootstrap.hpp"
 
 namespace banyan {
 

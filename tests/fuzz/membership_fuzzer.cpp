@@ -29,7 +29,7 @@ void run_fuzz_case(FuzzInput& input) {
   for (NodeIndex node = 0; node < kNodeCount; ++node) {
     SimulatedProcess& process = network.get_process(node);
     MembershipCallbacks callbacks = make_callbacks(process);
-    callbacks.start_root = [&](const wire::CandidacyT& candidacy) {
+    callbacks.start_root = [&](const NodeTable&, const wire::CandidacyT& candidacy) {
       SimulatedProcess& candidate = network.add_process();
       roots.emplace_back(candidate, get_transport(candidate),
                          table->replace_root(candidate.get_node_entry()), make_callbacks(candidate),

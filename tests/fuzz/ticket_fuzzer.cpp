@@ -1,6 +1,6 @@
 // The ticket on a daemon's stdin.
-#include "daemon/bootstrap.hpp"
 #include "fuzz/fuzz_input.hpp"
+#include "spawn/bootstrap.hpp"
 
 namespace banyan::test {
 

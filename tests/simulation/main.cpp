@@ -2,6 +2,7 @@
 
 #include "simulation/admission/bulk_simulation.hpp"
 #include "simulation/admission/busy_simulation.hpp"
+#include "simulation/admission/join_simulation.hpp"
 #include "simulation/admission/resume_simulation.hpp"
 #include "simulation/admission/simulation.hpp"
 #include "simulation/faults/cases.hpp"
@@ -14,6 +15,9 @@ namespace {
 constexpr const char* kAdmissionCase = "admission";
 constexpr const char* kAdmissionOverlapCase = "admission-overlap";
 constexpr const char* kAdmissionResumeCase = "admission-resume";
+constexpr const char* kAdmissionJoinsCase = "admission-joins";
+constexpr const char* kJoinPartitionCase = "join-partition";
+constexpr const char* kJoinChurnCase = "join-churn";
 constexpr const char* kBulkCase = "bulk-requests";
 constexpr const char* kBusyPausesCase = "busy-pauses";
 constexpr const char* kBusyFreezesCase = "busy-freezes";
@@ -69,6 +73,14 @@ void run_schedule(const Options& options, const std::string& case_name, uint64_t
   const auto run_once = [&](TraceLevel level) {
     if (case_name == kAdmissionResumeCase) return admission::run_resume_simulation(seed, level);
     if (case_name == kGrowthCase) return run_growth_simulation(seed, options.node_count);
+    if (case_name == kAdmissionJoinsCase) {
+      using enum admission::FaultSpacing;
+      return admission::run_simulation(
+          seed, level, seed / 12 % 2 == 0 ? kAfterRecovery : kDuringRecovery, /*has_joins=*/true);
+    }
+    if (case_name == kJoinPartitionCase) return admission::run_join_partition(seed, level);
+    if (case_name == kJoinChurnCase)
+      return admission::run_join_churn(seed, options.node_count, level);
     if (case_name == kBulkCase) return admission::run_bulk_simulation(seed, level);
     if (case_name == kBusyPausesCase || case_name == kBusyFreezesCase) {
       using enum admission::BusyFaults;
@@ -107,6 +119,7 @@ int run_command(int argument_count, char** arguments) {
   std::vector<std::string> valid_names = all_names;
   valid_names.emplace_back(kAdmissionOverlapCase);
   valid_names.emplace_back(kAdmissionResumeCase);
+  valid_names.insert(valid_names.end(), {kAdmissionJoinsCase, kJoinPartitionCase, kJoinChurnCase});
   valid_names.emplace_back(kBulkCase);
   valid_names.emplace_back(kBusyPausesCase);
   valid_names.emplace_back(kBusyFreezesCase);

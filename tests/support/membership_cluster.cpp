@@ -23,7 +23,7 @@ void MembershipCluster::start_member(NodeIndex node) {
   MembershipCallbacks callbacks;
   callbacks.on_view = [this, node](const View& view) { record_view(node, view); };
   callbacks.on_lease = [this, node](const membership::Lease& lease) { record_lease(node, lease); };
-  callbacks.start_root = [this, node](const wire::CandidacyT&) {
+  callbacks.start_root = [this, node](const NodeTable&, const wire::CandidacyT&) {
     ++get_member(node).candidate_count;
   };
   callbacks.on_fenced_out = [this, node](FencingReason reason) {

@@ -114,7 +114,7 @@ void TreeSubcommands::add_start_options(CLI::App& command) {
              "Slots per node (default: the hosts' slot counts, or no limit)");
   add_option(command, "--spare-nodes", "K", start_.spare_node_count,
              make_count_parser(0, kMaxNodeCount),
-             "The last K nodes replace those that fail to launch");
+             "The last K nodes replace those that fail to launch, or die later");
   command.add_flag("--resume", resumes_queue_,
                    "Continue the detached jobs of the file's previous tree");
   command
@@ -127,6 +127,17 @@ void TreeSubcommands::add_start_options(CLI::App& command) {
 void TreeSubcommands::add_node_commands() {
   CLI::App& nodes = *application_.add_subcommand("nodes", "Manage the nodes of a resident tree");
   nodes.require_subcommand(1);
+  CLI::App& add = *nodes.add_subcommand("add", "Start nodes on repaired or new hosts");
+  add.add_option("--tree", tree_path_, "The tree file")->type_name("FILE")->required();
+  add_option(add, "HOSTS", "LIST", added_nodes_.hosts, read_host_list_or_file,
+             "A host list, or a host file's path");
+  add_option(add, "--local-nodes", "N", added_nodes_.local_node_count,
+             make_count_parser(1, kMaxNodeCount), "Further nodes of a tree on this machine");
+  add_option(
+      add, "--ppn", "N", added_nodes_.slots_per_node, make_count_parser(1, kMaxRanksPerNode),
+      "Slots per node (default: the host's count, or else its or the first node's last one)");
+  add_option(add, "--launch-timeout", "TIME", added_nodes_.launch_timeout, parse_positive_duration,
+             "Limit for the daemons' start (default: 30s)");
   const auto parse_nodes = [](const std::string& text) {
     return IndexSet::from_ranges(parse_index_ranges(text, kMaxNodeCount - 1));
   };
@@ -159,6 +170,7 @@ std::optional<int> TreeSubcommands::execute_parsed_command(const EntryPoints& en
   if (!tree_path_) return std::nullopt;
   if (application_.got_subcommand("jobs")) return execute_jobs_command(*tree_path_, is_json_);
   if (const CLI::App& nodes = *application_.get_subcommand("nodes"); nodes.parsed()) {
+    if (nodes.got_subcommand("add")) return execute_add_nodes_command(*tree_path_, added_nodes_);
     return execute_drain_command(*tree_path_, hosts_, node_indexes_, nodes.got_subcommand("drain"));
   }
   if (application_.got_subcommand("stop")) return execute_stop_command(*tree_path_, keeps_queue_);

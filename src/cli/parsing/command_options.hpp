@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "cli/nodes/add_nodes_command.hpp"
 #include "cli/resident/commands.hpp"
 
 namespace banyan::cli {
@@ -26,6 +27,7 @@ class TreeSubcommands {
   std::optional<std::string> tree_path_;
   std::optional<std::string> report_path_;
   StartRequest start_;
+  AddNodesRequest added_nodes_;
   std::vector<JobId> job_ids_;
   StatusDetail status_detail_;
   int signal_number_ = SIGTERM;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/resident/event_log.hpp"
+#include "cli/resident/live_nodes_file.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
@@ -59,6 +60,14 @@ std::optional<std::string> find_sign_of_life(const std::string& tree_path, const
     const TreeClient client(tree_path, tree, queue.dead_nodes, kProbeTimeout,
                             /*is_long_lived=*/false, /*check_interruption=*/{}, TreeRelease::kAny);
   } catch (const TreeLostError& error) {
+    // `nodes add` may have used a copy of the tree file, and listed its nodes only beside that.
+    const IndexSet unlisted_nodes =
+        IndexSet({0, static_cast<uint32_t>(queue.hosts.size())}) - queue.dead_nodes -
+        IndexSet({0, static_cast<uint32_t>(load_live_nodes(tree_path, tree).size())});
+    if (!unlisted_nodes.empty()) {
+      return fmt::format("{} lacks the addresses of {}", get_live_nodes_path(tree_path),
+                         describe_nodes(unlisted_nodes, queue.hosts));
+    }
     if (error.state == TreeLostError::State::kGone) return std::nullopt;
     if (!error.unrefused_nodes.empty()) {
       return fmt::format("its daemons on {} have not refused a connection within {} s",

@@ -39,13 +39,15 @@ int execute_drain_command(const std::string& tree_path, const HostList& hosts, I
   if (is_drained) return 0;
   // The commit may have waited for a silent node's death, which only a new link tells.
   const IndexSet dead_nodes =
-      nodes & IndexSet::from_wire(TreeClient(tree_path).get_description().dead_nodes);
+      (nodes & IndexSet::from_wire(TreeClient(tree_path).get_description().dead_nodes)) -
+      IndexSet::from_wire(description.replaced_nodes);
   if (dead_nodes.empty()) return 0;
   std::vector<std::string> dead_hosts;
   for (const NodeIndex node : dead_nodes.to_vector()) dead_hosts.push_back(description.hosts[node]);
   constexpr size_t kMaxHostRangeCount = 4;
   print_diagnostic(
-      "banyan: cannot resume {} (node(s) {}): a dead node stays out until the tree is restarted\n",
+      "banyan: cannot resume {} (node(s) {}): a dead node returns only through `banyan nodes "
+      "add`\n",
       format_host_ranges(dead_hosts, kMaxHostRangeCount), dead_nodes.to_short_string());
   return kLaunchFailureStatus;
 }

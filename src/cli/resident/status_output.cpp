@@ -28,13 +28,17 @@ std::vector<std::pair<std::string, IndexSet>> group_nodes(const wire::TreeStatus
   const IndexSet all_nodes({0, static_cast<uint32_t>(tree.hosts.size())});
   const IndexSet suspect_nodes = IndexSet::from_wire(tree.suspect_nodes) & all_nodes;
   const IndexSet dead_nodes = IndexSet::from_wire(tree.dead_nodes) & all_nodes;
-  return {{"live", all_nodes - suspect_nodes - dead_nodes},
-          {"suspect", suspect_nodes},
-          {"dead", dead_nodes},
-          {"drained", IndexSet::from_wire(tree.drained_nodes) & all_nodes}};
+  const IndexSet joining_nodes = IndexSet::from_wire(tree.joining_nodes) & all_nodes;
+  const IndexSet nodes = all_nodes - joining_nodes - IndexSet::from_wire(tree.replaced_nodes);
+  return {{"live", nodes - suspect_nodes - dead_nodes},
+          {"suspect", suspect_nodes & nodes},
+          {"dead", dead_nodes & nodes},
+          {"drained", IndexSet::from_wire(tree.drained_nodes) & nodes},
+          {"reserve", IndexSet::from_wire(tree.reserve_nodes) & nodes},
+          {"joining", joining_nodes}};
 }
 
-// Indexed by node. A dead node has no slots, and a drained one no free ones.
+// Indexed by node. A dead node has no slots, and one that is drained or in reserve no free ones.
 struct Slots {
   std::vector<uint32_t> used_counts;
   std::vector<uint32_t> free_counts;
@@ -42,12 +46,13 @@ struct Slots {
 
 Slots count_slots(const wire::TreeStatusT& tree) {
   const IndexSet dead_nodes = IndexSet::from_wire(tree.dead_nodes);
-  const IndexSet drained_nodes = IndexSet::from_wire(tree.drained_nodes);
+  const IndexSet unused_nodes =
+      IndexSet::from_wire(tree.drained_nodes) | IndexSet::from_wire(tree.reserve_nodes);
   Slots slots;
   for (uint32_t node = 0; node < std::min(tree.slot_counts.size(), tree.used_slot_counts.size());
        ++node) {
     const uint32_t used_count = dead_nodes.contains(node) ? 0 : tree.used_slot_counts[node];
-    const bool is_open = !dead_nodes.contains(node) && !drained_nodes.contains(node);
+    const bool is_open = !dead_nodes.contains(node) && !unused_nodes.contains(node);
     slots.used_counts.push_back(used_count);
     slots.free_counts.push_back(is_open ? std::max(tree.slot_counts[node], used_count) - used_count
                                         : 0);
@@ -63,7 +68,7 @@ std::string format_nodes(const wire::TreeStatusT& tree) {
   if (tree.hosts.empty()) return fmt::format("  launching: {}\n", tree.launch_progress);
   std::string text;
   for (const auto& [state, nodes] : group_nodes(tree)) {
-    if (state == "drained" && nodes.empty()) continue;
+    if (nodes.empty() && state != "live" && state != "suspect" && state != "dead") continue;
     std::vector<std::string> hosts;
     for (const uint32_t node : nodes.to_vector()) hosts.push_back(tree.hosts[node]);
     text += fmt::format("  {:<15}{}", state + " nodes:", nodes.size());

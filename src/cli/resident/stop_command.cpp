@@ -4,6 +4,7 @@
 #include "cli/resident/commands.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/event_log_sync.hpp"
+#include "cli/resident/live_nodes_file.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/stdio/termination_signals.hpp"
 #include "cli/text/diagnostic.hpp"
@@ -140,7 +141,9 @@ int execute_stop_command(const std::string& tree_path, bool keeps_queue) {
     }
     print_diagnostic("banyan: {}\n", error.what());
   }
-  if (holds_tree(file_path, incarnation)) std::filesystem::remove(file_path);
+  for (const std::string& path : {file_path, get_live_nodes_path(file_path)}) {
+    if (holds_tree(path, incarnation)) std::filesystem::remove(path);
+  }
   log_sync.sync_log();
   return has_lost_events ? kLaunchFailureStatus : 0;
 }

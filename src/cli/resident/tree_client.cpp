@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/resident/live_nodes_file.hpp"
 #include "core/base/version.hpp"
 #include "os/io/liveness_lock.hpp"
 
@@ -32,8 +33,10 @@ TreeClient::TreeClient(const std::string& tree_path, TreeFile tree, const IndexS
                                     net::NetworkOptions{.key = tree_.key, .is_listening = false});
                    return network_->get_transport(net::Service::kClient);
                  }),
-      connection_(scheduler_, transport_, tree_.root,
-                  [this] { return parse_nodes(tree_, tree_path_); }) {
+      connection_(scheduler_, transport_, tree_.root, [this] {
+        parse_nodes(tree_, tree_path_);
+        return load_live_nodes(tree_path_, tree_);
+      }) {
   connection_.set_search_timeout(search_timeout);
   connection_.set_dead_nodes(dead_nodes);
   connection_.set_long_lived(is_long_lived);

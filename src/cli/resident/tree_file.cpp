@@ -119,6 +119,14 @@ struct TemporaryFile {
   os::FileDescriptor descriptor;
 };
 
+void write_tree_file(const TemporaryFile& file, const std::string& final_path,
+                     const TreeFile& tree) {
+  if (::dprintf(file.descriptor.get(), "%s", format_tree_file(tree).c_str()) < 0 ||
+      ::fsync(file.descriptor.get()) != 0) {
+    throw_write_error(final_path);
+  }
+}
+
 // As mktemp creates it.
 bool is_empty_file(const std::string& path) {
   std::error_code error;
@@ -260,13 +268,16 @@ void check_separate_from_tree(std::string_view option_name, const std::string& p
   }
 }
 
+void replace_tree_file(const std::string& path, const TreeFile& tree) {
+  const TemporaryFile file(path);
+  write_tree_file(file, path, tree);
+  if (::rename(file.path.c_str(), path.c_str()) != 0) throw_write_error(path);
+}
+
 void create_tree_file(const std::string& path, const TreeFile& tree,
                       const std::function<void()>& on_created) {
   const TemporaryFile file(path);
-  if (::dprintf(file.descriptor.get(), "%s", format_tree_file(tree).c_str()) < 0 ||
-      ::fsync(file.descriptor.get()) != 0) {
-    throw_write_error(path);
-  }
+  write_tree_file(file, path, tree);
   if (TerminationDeferral::has_signal()) return;  // the destruction of `file` raises it
   if (is_empty_file(path)) ::unlink(path.c_str());
   // Unlike rename, link fails if another `banyan start` has created the file meanwhile.

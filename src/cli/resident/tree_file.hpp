@@ -53,6 +53,8 @@ void check_tree_file_path(const std::string& path, bool is_replaced = false);
 // Checks that `pattern`, as in JobSpec.stdout_path, names neither the tree file nor its event log.
 void check_separate_from_tree(std::string_view option_name, const std::string& pattern,
                               const std::string& tree_path);
+// Replaces any file at `path` in one step.
+void replace_tree_file(const std::string& path, const TreeFile& tree);
 // The file appears complete, with mode 0600. It replaces nothing but an empty file.
 // A termination signal is deferred from the creation until on_created has returned.
 void create_tree_file(const std::string& path, const TreeFile& tree,

@@ -48,13 +48,15 @@ std::vector<uint32_t> get_live_slot_counts(const wire::TreeDescriptionT& tree,
                                            const IndexSet& excluded_nodes) {
   std::vector<uint32_t> slot_counts = tree.slot_counts;
   std::ranges::replace(slot_counts, 0U, kMaxRanksPerNode);
-  for (const NodeIndex node : (IndexSet::from_wire(tree.dead_nodes) | excluded_nodes).to_vector()) {
+  for (const NodeIndex node : (IndexSet::from_wire(tree.dead_nodes) |
+                               IndexSet::from_wire(tree.reserve_nodes) | excluded_nodes)
+                                  .to_vector()) {
     slot_counts.at(node) = 0;
   }
   return slot_counts;
 }
 
-// If not, the root refuses every job for its size, because no dead node returns.
+// If not, the root refuses every job for its size.
 bool can_hold_any_job(const wire::TreeDescriptionT& tree, const LaunchPlan& plan,
                       const wire::SubmitOptionsT& options) {
   const auto slot_counts = get_live_slot_counts(tree, IndexSet::from_wire(options.excluded_nodes));
@@ -177,7 +179,9 @@ HostList list_tree_hosts(const wire::TreeDescriptionT& tree) {
 
 Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const HostList& hosts,
                               const PlacementRequest& request) {
-  const IndexSet all_nodes({0, static_cast<uint32_t>(tree.hosts.size())});
+  const IndexSet all_nodes = IndexSet({0, static_cast<uint32_t>(tree.hosts.size())}) -
+                             IndexSet::from_wire(tree.replaced_nodes) -
+                             IndexSet::from_wire(tree.reserve_nodes);
   const IndexSet live_nodes = all_nodes - IndexSet::from_wire(tree.dead_nodes);
   std::string shortage;
   // A job that needs drained nodes waits for them.

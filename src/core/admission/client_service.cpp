@@ -57,8 +57,9 @@ ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, 
       stop_timer_(root.control_tree.mesh.get_scheduler()) {
   description_.root_host = ports_.root_host;
   description_.knows_stable_protocol = true;
-  ports_.set_event_hosts(description_.hosts);
-  queue.attach_resident_tree(root, description_.slot_counts);
+  ports_.set_event_hosts(get_host_names());
+  queue.attach_resident_tree(root, list_slot_counts());
+  update_pool();
   // A restored run may start its ranks before accept_clients.
   if (root.control_tree.records.find_record(kHoldKey) == nullptr) queue.start_recording();
   for (const auto& [submission_id, submission] : queue.get_ledger().get_submissions()) {
@@ -70,6 +71,7 @@ ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, 
   }
   add_job_handlers();
   add_tree_handlers();
+  add_join_handlers();
 }
 
 void ClientService::add_job_handlers() {
@@ -199,17 +201,7 @@ void ClientService::greet_client(LinkId link, const wire::ClientHelloT& hello) {
   release_queue();
   clients_.at(link).has_other_version = has_other_version;
   clients_.at(link).knows_stable_protocol = hello.knows_stable_protocol;
-  const View& view = root_.control_tree.mesh.get_view();
-  // Encoding the hosts of a large tree takes longer than the rest of a short job.
-  if (!description_frame_ || description_epoch_ != view.epoch ||
-      IndexSet::from_wire(description_.drained_nodes) != queue_.get_drained_nodes()) {
-    description_.term = view.get_term();
-    description_.dead_nodes = view.dead_nodes.to_wire();
-    description_.drained_nodes = queue_.get_drained_nodes().to_wire();
-    description_frame_ = make_frame(description_);
-    description_epoch_ = view.epoch;
-  }
-  send_frame(link, *description_frame_);
+  send_frame(link, get_description_frame());
 }
 
 void ClientService::confirm_requests(LinkId link, const wire::CommitRequestT& request) {
@@ -285,6 +277,7 @@ void ClientService::close_link(LinkId link, const std::string& detail) {
 void ClientService::on_link_closed(LinkId link, CloseReason reason, const std::string& detail) {
   auto entry = clients_.extract(link);
   if (!entry) return;
+  joins_.remove_request(link);
   Client& client = entry.mapped();
   for (const JobId job_id : client.watched_jobs) {
     const auto watchers = watchers_.find(job_id);

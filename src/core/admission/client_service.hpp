@@ -16,6 +16,8 @@
 
 #include "core/admission/job_queue.hpp"
 #include "core/base/transport.hpp"
+#include "core/join/join_coordinator.hpp"
+#include "wire/tree_spec_generated.h"
 
 namespace banyan {
 
@@ -26,6 +28,9 @@ class ClientService : private LinkHandler {
     std::function<void(const wire::LogRequestT&, std::function<void(const std::string&)>)>
         read_event_log;
     std::function<void(const std::vector<std::string>& hosts)> set_event_hosts;
+    // These two are for JoinCoordinator, and for the daemons that join.
+    std::function<void(const Joins&)> request_joins;
+    wire::TreeOptionsT tree_options;
     std::string root_host;
     size_t max_link_count = SIZE_MAX;
     // The lines of the event log whose write has failed.
@@ -48,7 +53,10 @@ class ClientService : private LinkHandler {
   void accept_clients();
   void release_queue();
   const wire::TreeDescriptionT& get_description() const { return description_; }
-  const std::string& get_host_name(NodeIndex node) const { return description_.hosts.at(node); }
+  // Indexed by node.
+  const std::vector<std::string>& get_host_names() const { return joins_.get_hosts().get_names(); }
+  // Adds the joining, replaced and reserve nodes.
+  void complete_status(wire::TreeStatusT& status) const;
   // Ends the jobs and then the tree. Once the stop is committed, any later root completes it. With
   // keeps_queue, detached jobs lose only their current attempt, and wait in the queue store.
   void stop_tree(std::string_view cause, bool keeps_queue);
@@ -130,6 +138,15 @@ class ClientService : private LinkHandler {
   void check_log_receipts();
   void expect_returning_clients();
 
+  JoinCoordinator::Ports make_join_ports();
+  void add_join_handlers();
+  // Of the nodes that are no longer joining.
+  std::vector<uint32_t> list_slot_counts() const;
+  void update_pool();
+  Frame make_contacts_frame(IndexRange nodes) const;
+  void add_promoted_nodes(IndexRange nodes);
+  const Frame& get_description_frame();
+
   void restore_session(SubmissionId submission_id);
   uint32_t get_silence_count(const Session& session) const;
   void save_absence(SubmissionId submission_id);
@@ -150,6 +167,7 @@ class ClientService : private LinkHandler {
   JobQueue& queue_;
   Ports ports_;
   wire::TreeDescriptionT description_;
+  JoinCoordinator joins_{root_.control_tree, description_, make_join_ports()};
   std::optional<Frame> description_frame_;
   uint64_t description_epoch_ = 0;  // of the view that description_frame_ has
   Dispatcher<LinkId> requests_;

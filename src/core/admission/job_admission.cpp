@@ -135,7 +135,7 @@ bool JobQueue::reshape_job(Job& job, const IndexSet& nodes) {
 }
 
 bool JobQueue::refuse_if_oversized(Job& job, bool is_throttled) {
-  const IndexSet excluded_nodes = IndexSet::from_wire(get_options(job).excluded_nodes);
+  const IndexSet excluded_nodes = get_excluded_nodes(job);
   const IndexSet nodes = pool_->get_live_nodes() - excluded_nodes;
   const IndexSet open_nodes = nodes - pool_->get_drained_nodes();
   const auto can_hold_job = [&](const IndexSet& candidates) {
@@ -191,8 +191,7 @@ IndexSet JobQueue::get_avoided_nodes(const Job& job) const {
 // the nodes of get_avoided_nodes takes precedence over excluding all attempted nodes.
 std::optional<IndexSet> JobQueue::select_usable_nodes(const Job& job) const {
   if (job.shape.get_rank_count() == 0) return std::nullopt;
-  const IndexSet live_nodes =
-      pool_->get_live_nodes() - IndexSet::from_wire(get_options(job).excluded_nodes);
+  const IndexSet live_nodes = pool_->get_live_nodes() - get_excluded_nodes(job);
   const IndexSet open_nodes = live_nodes - pool_->get_drained_nodes();
   const IndexSet avoided_nodes = get_avoided_nodes(job);
   const IndexSet unattempted_nodes = open_nodes - IndexSet::from_wire(job.entry.attempted_nodes);

@@ -423,6 +423,12 @@ void JobQueue::discard_output(JobId job_id) {
   if (const auto run_id = find_run_id(job_id)) root_->jobs.discard_output(*run_id);
 }
 
+void JobQueue::update_nodes(ResidentNodes nodes) {
+  pool_->update_nodes(std::move(nodes));
+  for (const auto& [key, job] : waiting_jobs_) job->needs_drained_node = false;
+  schedule_admission();
+}
+
 void JobQueue::set_nodes_drained(const IndexSet& nodes, bool is_drained) {
   pool_->set_drained(nodes, is_drained, is_drained ? "banyan nodes drain" : "banyan nodes resume");
   for (const auto& [key, job] : waiting_jobs_) job->needs_drained_node = false;

@@ -84,6 +84,7 @@ class JobQueue {
   // While a submission is suspended, none of its jobs is admitted, and the ranks of those that are
   // not being ended are stopped.
   void set_submission_suspended(SubmissionId submission_id, bool is_suspended);
+  void update_nodes(ResidentNodes nodes);
   void set_nodes_drained(const IndexSet& nodes, bool is_drained);
 
   JobLedger& get_ledger() { return ledger_; }
@@ -91,6 +92,7 @@ class JobQueue {
   DecisionLog& get_decision_log() { return decision_log_; }
   QueueRecorder& get_recorder() { return recorder_; }
   const IndexSet& get_drained_nodes() const { return pool_->get_drained_nodes(); }
+  IndexSet get_reserve_nodes() const { return pool_->get_reserve_nodes(); }
   std::optional<JobId> find_run_id(JobId job_id) const;
   std::vector<JobId> get_unfinished_jobs() const;
   // A connected submitter has announced detached jobs that have not arrived.
@@ -147,6 +149,9 @@ class JobQueue {
     return {!job.is_pinned, -int64_t{job.priority}, job.entry.order};
   }
   const wire::SubmitOptionsT& get_options(const Job& job) const;
+  IndexSet get_excluded_nodes(const Job& job) const {
+    return pool_->add_later_nodes(IndexSet::from_wire(get_options(job).excluded_nodes));
+  }
   const std::string& get_name(const wire::JobEntryT& entry) const;
   Job* find_job(JobId job_id);
   Job* find_running_job(JobId run_id);

@@ -30,9 +30,42 @@ NodePool::NodePool(ControlTree& tree, DecisionLog& decision_log, const RankLimit
 
 void NodePool::add_slots(const JobMap& map) { add_rank_counts(map, slot_counts_); }
 
+void NodePool::update_nodes(ResidentNodes nodes) {
+  slot_counts_ = std::move(nodes.slot_counts);
+  std::ranges::replace(slot_counts_, 0U, kMaxRanksPerNode);
+  rank_counts_.resize(slot_counts_.size());
+  job_counts_.resize(slot_counts_.size());
+  regular_node_count_ = nodes.regular_node_count;
+  spare_node_count_ = nodes.spare_node_count;
+  added_hosts_ = std::move(nodes.added_hosts);
+}
+
 IndexSet NodePool::get_live_nodes() const {
-  return IndexSet({0, static_cast<uint32_t>(job_counts_.size())}) -
-         tree_.mesh.get_view().dead_nodes;
+  const IndexSet nodes =
+      IndexSet({0, static_cast<uint32_t>(job_counts_.size())}) - tree_.mesh.get_view().dead_nodes;
+  return spare_node_count_ == 0 ? nodes : nodes - get_reserve_nodes();
+}
+
+IndexSet NodePool::get_reserve_nodes() const {
+  const IndexSet nodes =
+      IndexSet({0, static_cast<uint32_t>(job_counts_.size())}) - tree_.mesh.get_view().dead_nodes;
+  uint32_t missing_count =
+      std::min(spare_node_count_, nodes.size() - std::min(nodes.size(), regular_node_count_));
+  IndexSet reserve_nodes;
+  for (auto range = nodes.get_ranges().rbegin(); missing_count > 0; ++range) {
+    const uint32_t count = std::min(missing_count, range->size());
+    reserve_nodes.insert({range->end - count, range->end});
+    missing_count -= count;
+  }
+  return reserve_nodes;
+}
+
+IndexSet NodePool::add_later_nodes(IndexSet nodes) const {
+  if (nodes.empty()) return nodes;
+  for (const IndexSet& host_nodes : added_hosts_) {
+    if (!(host_nodes & nodes).empty()) nodes |= host_nodes;
+  }
+  return nodes;
 }
 
 uint32_t NodePool::get_max_slot_count(const IndexSet& nodes, uint64_t resource_class) const {
@@ -177,7 +210,8 @@ bool NodePool::is_within_load_limits(const JobMap& map, uint64_t resource_class)
 
 void NodePool::set_drained(const IndexSet& nodes, bool is_drained, std::string_view cause) {
   const IndexSet changed_nodes =
-      is_drained ? (nodes & get_live_nodes()) - drained_nodes_ : nodes & drained_nodes_;
+      is_drained ? (nodes & (get_live_nodes() | get_reserve_nodes())) - drained_nodes_
+                 : nodes & drained_nodes_;
   if (changed_nodes.empty()) return;
   drained_nodes_ = is_drained ? drained_nodes_ | changed_nodes : drained_nodes_ - changed_nodes;
   for (const NodeIndex node : changed_nodes.to_vector()) failures_.erase(node);

@@ -15,6 +15,15 @@ namespace banyan {
 // have one drained.
 inline constexpr uint32_t kNodesPerBadNode = 4;
 
+// What a resident tree has, and gains when nodes join.
+struct ResidentNodes {
+  std::vector<uint32_t> slot_counts;  // by node
+  // Both as in wire::TreeDescription.
+  uint32_t regular_node_count = 0;
+  uint32_t spare_node_count = 0;
+  std::vector<IndexSet> added_hosts;  // as TreeHosts::list_added_hosts
+};
+
 class NodePool {
  public:
   // slot_counts is indexed by node. Loads the drained nodes from the records of `tree`.
@@ -23,7 +32,13 @@ class NodePool {
 
   // Adds a slot for each rank of `map`.
   void add_slots(const JobMap& map);
+  void update_nodes(ResidentNodes nodes);
+  // Without the reserve.
   IndexSet get_live_nodes() const;
+  // The highest live nodes. So a death releases one, and a join takes no node out of use.
+  IndexSet get_reserve_nodes() const;
+  // Adds the nodes that have since joined on the hosts of `nodes`.
+  IndexSet add_later_nodes(IndexSet nodes) const;
   // Indexed by node; 0 outside of `nodes`.
   std::vector<uint32_t> get_slot_counts(const IndexSet& nodes, uint64_t resource_class) const;
   uint32_t get_max_slot_count(const IndexSet& nodes, uint64_t resource_class) const;
@@ -81,6 +96,9 @@ class NodePool {
   std::vector<uint32_t> rank_counts_;
   std::vector<uint32_t> job_counts_;
   std::map<NodeIndex, uint32_t> load_limits_;
+  uint32_t regular_node_count_ = 0;
+  uint32_t spare_node_count_ = 0;
+  std::vector<IndexSet> added_hosts_;
   IndexSet drained_nodes_;
   IndexSet suspects_;
   TimePoint suspects_expiry_time_;

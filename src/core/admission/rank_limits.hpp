@@ -32,7 +32,7 @@ class RankLimits {
   void record_refusal(NodeIndex node, const wire::JobRefusedT& refusal, bool has_other_ranks);
   // The run has ended, or its ranks have.
   void release_resources(JobId run_id, uint64_t resource_class, const IndexSet& nodes);
-  // Other hosts may take the indexes of dead nodes.
+  // They are dead.
   void forget_nodes(const IndexSet& nodes);
 
  private:

@@ -46,7 +46,29 @@ RootConnection::RootConnection(Scheduler& scheduler, Transport& transport, NodeE
 
 const std::vector<NodeEntry>& RootConnection::get_nodes() {
   if (load_nodes_) nodes_ = std::exchange(load_nodes_, nullptr)();
+  for (auto& [node, entry] : std::exchange(added_nodes_, {})) {
+    nodes_.resize(std::max<size_t>(nodes_.size(), node + 1));
+    nodes_[node] = std::move(entry);
+  }
   return nodes_;
+}
+
+void RootConnection::add_contacts(const Frame& frame) {
+  const auto contacts = unpack_header<wire::NodeContactsT>(frame);
+  if (!contacts) return;
+  for (const auto& contact : contacts->nodes) {
+    if (contact->node >= kMaxNodeCount) continue;
+    added_nodes_[contact->node] = {*contact->endpoint, contact->incarnation};
+  }
+}
+
+// A dead node may stay silent, and can no longer be elected.
+IndexSet RootConnection::find_unrefused_nodes() {
+  IndexSet nodes;
+  for (NodeIndex node = 0; node < get_nodes().size(); ++node) {
+    if (!nodes_[node].endpoint.addresses.empty()) nodes.insert(node);
+  }
+  return nodes - refusing_nodes_ - IndexSet::from_wire(description_.dead_nodes);
 }
 
 void RootConnection::connect_to_root() {
@@ -81,6 +103,7 @@ void RootConnection::on_frame(LinkId link, const Frame& frame) {
     dial_root(root, /*is_repeated=*/false);
   } else if (auto description = unpack_header<wire::TreeDescriptionT>(frame)) {
     if (description->term < description_.term) return;
+    if (const auto contacts = decode_frame(frame.payload)) add_contacts(*contacts);
     if (candidate_roots_.contains(link)) {
       adopt_link(link, candidate_roots_.at(link), std::move(*description));
     } else if (queried_nodes_.contains(link)) {
@@ -100,6 +123,8 @@ void RootConnection::handle_root_frame(const Frame& frame) {
     poll_timer_.start(client_timing::kPollInterval, [this] { start_search(); });
   } else if (frame.type == kFrameType<wire::TreeStopping>) {
     is_tree_stopping_ = true;
+  } else if (frame.type == kFrameType<wire::NodeContacts>) {
+    add_contacts(frame);
   } else {
     if (frame.type == kFrameType<wire::RequestsCommitted>) close_previous_links();
     callbacks_.on_frame(frame);
@@ -138,9 +163,7 @@ void RootConnection::on_link_closed(LinkId link, CloseReason reason, const std::
   const bool is_last_root = root && root.mapped().incarnation == last_root_.incarnation;
   if (node || (is_last_root && !std::exchange(is_last_root_gone_, true))) query_nodes(1);
   const bool may_root_answer = !candidate_roots_.empty() && !is_last_root_relayed_;
-  // A dead node may stay silent, and can no longer be elected.
-  const IndexSet ended_nodes = refusing_nodes_ | IndexSet::from_wire(description_.dead_nodes);
-  if (!may_root_answer && ended_nodes.size() == get_nodes().size()) {
+  if (!may_root_answer && find_unrefused_nodes().empty()) {
     fail_search(/*is_tree_gone=*/true);
   }
 }
@@ -225,9 +248,8 @@ void RootConnection::end_search() {
 void RootConnection::fail_search(bool is_tree_gone) {
   close_links();
   const bool is_partly_gone = !named_root_ && (is_last_root_gone_ || !refusing_nodes_.empty());
-  const IndexSet nodes({0, static_cast<uint32_t>(get_nodes().size())});
-  callbacks_.on_failed({is_tree_gone, is_partly_gone, last_failure_, is_tree_stopping_,
-                        nodes - refusing_nodes_ - IndexSet::from_wire(description_.dead_nodes)});
+  callbacks_.on_failed(
+      {is_tree_gone, is_partly_gone, last_failure_, is_tree_stopping_, find_unrefused_nodes()});
 }
 
 void RootConnection::send_hello(LinkId link) {
@@ -252,7 +274,7 @@ void RootConnection::query_nodes(size_t node_count) {
   const uint32_t stride = get_ring_stride(static_cast<uint32_t>(get_nodes().size()));
   for (size_t step = 0; step < nodes_.size() && node_count > 0; ++step) {
     const NodeIndex node = std::exchange(next_node_, (next_node_ + stride) % nodes_.size());
-    if (refusing_nodes_.contains(node) ||
+    if (refusing_nodes_.contains(node) || nodes_[node].endpoint.addresses.empty() ||
         std::ranges::count(std::views::values(queried_nodes_), node, &Query::node) != 0) {
       continue;
     }

@@ -83,12 +83,16 @@ class RootConnection : private LinkHandler {
   void check_direct_path();
   void dial_root(const NodeEntry& root, bool is_repeated);
   void query_nodes(size_t node_count);
+  void add_contacts(const Frame& frame);
   const std::vector<NodeEntry>& get_nodes();
+  // Those that have not refused, and are not known to be dead.
+  IndexSet find_unrefused_nodes();
 
   Transport& transport_;
   NodeEntry last_root_;
   std::function<std::vector<NodeEntry>()> load_nodes_;  // until get_nodes has run
-  std::vector<NodeEntry> nodes_;
+  std::vector<NodeEntry> nodes_;                        // by index; one without an address is dead
+  std::map<NodeIndex, NodeEntry> added_nodes_;          // until get_nodes has run
   Callbacks callbacks_;
   Duration search_timeout_ = client_timing::kClientTimeout;
   bool is_long_lived_ = false;

@@ -46,7 +46,10 @@ Announcer::Announcer(Mesh& mesh, RecordStore& records)
       });
   if (!mesh.is_root()) return;
   handled_positions_.resize(mesh.get_node_table().get_node_count());
-  mesh.add_view_observer([this](const IndexSet&) { resend_entries(); });
+  mesh.add_view_observer([this](const IndexSet&) {
+    handled_positions_.resize(mesh_.get_node_table().get_node_count());
+    resend_entries();
+  });
   records.set_commit_handler([this] { release_held_entries(); });
 }
 

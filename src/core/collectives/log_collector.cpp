@@ -63,8 +63,10 @@ std::map<LogSummary, IndexSet> LogCollector::find_adoptable_logs() const {
   for (const auto& [summary, nodes] : holders_) {
     voters |= nodes;
     const bool is_empty = summary == LogSummary{};
-    const uint32_t node_count = is_empty ? mesh_.get_all_nodes().size() : summary.live_node_count;
-    const bool has_majority = 2 * voters.size() > node_count;
+    const uint32_t launch_node_count = mesh_.get_node_table().get_launch_node_count();
+    const IndexSet voter_range({0, is_empty ? launch_node_count : summary.voter_end});
+    const bool has_majority = 2 * (voters & voter_range).size() >
+                              (is_empty ? launch_node_count : summary.live_node_count);
     if (has_majority && (is_empty || summary.first_index != 0) && !(nodes & live_nodes).empty()) {
       logs.emplace(summary, nodes & live_nodes);
     }

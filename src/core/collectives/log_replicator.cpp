@@ -36,6 +36,11 @@ LogReplicator::LogReplicator(Mesh& mesh, std::function<void()> on_committed)
 void LogReplicator::adopt_log(const std::vector<LogSegment>& segments) {
   for (const LogSegment& segment : segments) log_.store_segment(segment);
   next_index_ = log_.get_first_index() + log_.get_segments().size();
+  if (segments.empty()) return;
+  // The last batch may be uncommitted, unless further nodes have been promoted since.
+  const wire::LogSegmentT& header = segments.back().header;
+  committed_voter_end_ =
+      header.voter_end == mesh_.get_voter_end() ? header.previous_voter_end : header.voter_end;
 }
 
 void LogReplicator::append_batch(std::vector<LogSegment> segments, uint64_t first_index) {
@@ -49,7 +54,9 @@ void LogReplicator::append_batch(std::vector<LogSegment> segments, uint64_t firs
     header.index = next_index_++;
     header.previous_term = previous_segment == nullptr ? 0 : previous_segment->header.term;
     header.committed_index = log_.get_committed_index();
-    header.live_node_count = (mesh_.get_all_nodes() - view.dead_nodes).size();
+    header.voter_end = mesh_.get_voter_end();
+    header.previous_voter_end = committed_voter_end_;
+    header.live_node_count = (IndexSet({0, header.voter_end}) - view.dead_nodes).size();
     segment.write_time = mesh_.get_scheduler().get_time();
     log_.store_segment(std::move(segment));
   }
@@ -121,7 +128,7 @@ void LogReplicator::handle_acknowledgement(NodeIndex sender,
   send_segments(sender, follower);
 
   for (const auto& log : acknowledgement.logs) {
-    add_holders({{log->term, log->index}, log->first_index, log->live_node_count},
+    add_holders({{log->term, log->index}, log->first_index, log->live_node_count, log->voter_end},
                 IndexSet::from_wire(log->nodes));
   }
   if (mesh_.is_root() || acknowledgement.logs.empty()) return;
@@ -143,13 +150,17 @@ void LogReplicator::report_summary() {
 }
 
 void LogReplicator::add_holders(const LogSummary& summary, const IndexSet& nodes) {
+  if (summary_observer_ && !summary_handler_) summary_observer_(summary, nodes);
   if (!mesh_.is_root()) {
     unsent_summaries_[summary] |= nodes;
   } else if (summary_handler_) {
     SummaryHandler{summary_handler_}(summary, nodes);  // a copy, because it may append a batch
   } else if (summary.position == open_position_ && summary.first_index != 0) {
     holders_ |= nodes;
-    if (!mesh_.is_quorum(holders_)) return;
+    for (const NodeIndex voter_end : {summary.voter_end, committed_voter_end_}) {
+      if (std::is_lt(compare_sides(holders_, voter_end, mesh_.get_view().dead_nodes))) return;
+    }
+    committed_voter_end_ = summary.voter_end;
     log_.commit_batch(summary.position.sequence);
     open_position_.reset();
     on_committed_();
@@ -172,6 +183,7 @@ void LogReplicator::send_acknowledgement() {
                           .index = summary.position.sequence,
                           .first_index = summary.first_index,
                           .live_node_count = summary.live_node_count,
+                          .voter_end = summary.voter_end,
                           .nodes = nodes.to_wire()}));
   }
   mesh_.send_frame(parent_, Channel::kControl, make_frame(acknowledgement));

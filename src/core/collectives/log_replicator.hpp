@@ -7,6 +7,10 @@
 // A batch is committed once a quorum holds it, so a silent node delays nothing and costs its parent
 // one window. A new view resends no segment: it only makes each node acknowledge again. The same
 // summaries tell a new root where the newest log is (log_collector.hpp).
+//
+// After a promotion (topology/joins.hpp), a batch needs a quorum both with and without the promoted
+// nodes, until one such batch is committed. So every majority of one batch's voters meets the
+// quorum of the next.
 #pragma once
 
 #include <map>
@@ -34,6 +38,9 @@ class LogReplicator {
   // On the root: the index of the next batch's first segment.
   uint64_t get_next_index() const { return next_index_; }
 
+  // On the root, from its first batch on: `observer` gets the summaries of the nodes that have the
+  // root's current view.
+  void set_summary_observer(SummaryHandler observer) { summary_observer_ = std::move(observer); }
   // On a new root: `handler` gets the nodes' summaries until the first call of append_batch.
   void collect_summaries(SummaryHandler handler) { summary_handler_ = std::move(handler); }
   // On a new root: continues the log of the previous roots. `segments` are a snapshot.
@@ -61,6 +68,7 @@ class LogReplicator {
   Mesh& mesh_;
   std::function<void()> on_committed_;
   SummaryHandler summary_handler_;
+  SummaryHandler summary_observer_;
   SegmentLog log_;
   // Below next_index_, log_ equals the current root's log.
   uint64_t next_index_ = 1;
@@ -71,6 +79,7 @@ class LogReplicator {
   // On the root.
   std::optional<LogPosition> open_position_;
   IndexSet holders_;
+  NodeIndex committed_voter_end_ = mesh_.get_node_table().get_launch_node_count();
 
   // On nodes.
   std::map<LogSummary, IndexSet> unsent_summaries_;

@@ -77,6 +77,7 @@ class RecordStore {
 
   // On a new root, before the first frame is delivered: loads the records of the previous roots.
   void restore_records(std::function<void()> on_restored);
+  LogReplicator& get_replicator() { return replicator_; }
   const SegmentLog& get_log() const { return replicator_.get_log(); }
 
  private:

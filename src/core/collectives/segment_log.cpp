@@ -55,7 +55,8 @@ LogSummary SegmentLog::get_summary() const {
   if (last != segments.end() && last->header.first_index >= first_index_) {
     return {{last->header.term, last->header.index},
             last->header.first_index,
-            last->header.live_node_count};
+            last->header.live_node_count,
+            last->header.voter_end};
   }
   // The committed batch before the snapshot that this log is receiving.
   if (first_index_ > 1) return {{segments_.front().header.previous_term, first_index_ - 1}};

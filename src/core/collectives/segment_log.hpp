@@ -28,8 +28,10 @@ struct LogSegment {
 // Describes a log by its last batch. A greater one is newer.
 struct LogSummary {
   LogPosition position;
-  uint64_t first_index = 0;      // of the batch's snapshot; 0: the log has no complete snapshot
-  uint32_t live_node_count = 0;  // when the batch was written
+  uint64_t first_index = 0;  // of the batch's snapshot; 0: the log has no complete snapshot
+  // When the batch was written, the voters were live_node_count of the nodes below voter_end.
+  uint32_t live_node_count = 0;
+  NodeIndex voter_end = 0;
 
   auto operator<=>(const LogSummary&) const = default;
 };

@@ -12,43 +12,62 @@ Election::Election(const Context& context, Heartbeat& state) : context_(context)
   newest_heartbeat_.answers.raise_nodes(context.get_live_nodes(), 0);
 }
 
-bool Election::is_majority(const IndexSet& voters, const IndexSet& dead_nodes) const {
-  return std::is_gt(compare_sides(voters, context_.get_node_count(), dead_nodes));
+bool Election::is_majority(const IndexSet& voters, const Joins& joins,
+                           const IndexSet& dead_nodes) const {
+  return std::is_gt(compare_sides(voters, joins.get_voter_end(*context_.table), dead_nodes));
+}
+
+// Its host had every node before any was proposed for promotion, so it was started before that.
+bool Election::is_outdated() const {
+  const Joins& joins = newest_heartbeat_.proposed_joins ? *newest_heartbeat_.proposed_joins
+                                                        : newest_heartbeat_.view.joins;
+  return !joins.can_extend_table(*context_.table) ||
+         !newest_heartbeat_.view.joins.can_extend_table(*context_.table);
 }
 
 bool Election::count_votes(const Bytes& accepted_heartbeat) {
   if (state_.phase == Phase::kPreVote) {
     // An old pre-vote says nothing: the node may have heard the root since.
     const IndexSet voters = state_.answers.find_nodes_since(state_.get_cutoff(kBypassTimeout));
-    if (!is_majority(voters, state_.view.dead_nodes)) return false;
+    if (!is_majority(voters, state_.view.joins, state_.view.dead_nodes)) return false;
     state_.phase = Phase::kVote;
     state_.answers = {};
     return true;
   }
   const auto frame = decode_frame(accepted_heartbeat);
-  auto heartbeat =
-      frame ? Heartbeat::from_frame(*frame, {0, context_.get_node_count()}) : std::nullopt;
+  auto heartbeat = frame ? Heartbeat::from_frame(*frame, {0, kMaxNodeCount}) : std::nullopt;
   if (heartbeat && heartbeat->get_position() > newest_heartbeat_.get_position()) {
     newest_heartbeat_ = std::move(*heartbeat);
   }
-  return adopt_state(state_.answers.find_nodes_since(0));
+  return !is_outdated() && adopt_state(state_.answers.find_nodes_since(0));
 }
 
 // The previous root may or may not have published its proposal, and its later commits had the
-// quorum of the one membership or of the other. The voters must be a majority of both.
+// quorum of the one membership or of the other. The voters must be a majority of both. Promoted
+// nodes may hold only old heartbeats, so the newest one's membership counts even if the view is
+// later.
 bool Election::adopt_state(const IndexSet& voters) {
   View view = state_.view;
   view.dead_nodes |= newest_heartbeat_.view.dead_nodes;
   view.bypassed_nodes = newest_heartbeat_.view.bypassed_nodes - view.dead_nodes;
-  if (!is_majority(voters, view.dead_nodes) ||
-      !is_majority(voters, view.dead_nodes | newest_heartbeat_.proposed_dead_nodes)) {
+  view.joins = std::max(view.joins, newest_heartbeat_.view.joins);
+  const Joins proposed_joins =
+      std::max(view.joins, newest_heartbeat_.proposed_joins.value_or(Joins{}));
+  if (!is_majority(voters, newest_heartbeat_.view.joins, view.dead_nodes) ||
+      !is_majority(voters, view.joins, view.dead_nodes | newest_heartbeat_.proposed_dead_nodes) ||
+      !is_majority(voters, view.joins, view.dead_nodes) ||
+      !is_majority(voters, proposed_joins, view.dead_nodes)) {
     return false;
   }
   state_ = std::move(newest_heartbeat_);
   state_.phase = Phase::kElected;
   state_.committed_sequence = 0;
-  state_.proposed_dead_nodes =
-      (state_.proposed_dead_nodes & context_.get_live_nodes()) - view.dead_nodes;
+  const IndexSet live_nodes =
+      IndexSet({0, view.joins.get_node_count(*context_.table)}) - view.dead_nodes;
+  state_.proposed_dead_nodes = state_.proposed_dead_nodes & live_nodes;
+  if (proposed_joins == view.joins) state_.proposed_joins.reset();
+  // Those that only the host's view has.
+  state_.answers.raise_nodes(live_nodes - state_.answers.find_nodes_since(0), state_.sequence);
   state_.view = view;
   state_.deferrals.raise_nodes(voters, state_.sequence);
   const Term term = view.get_term();

@@ -7,7 +7,7 @@
 //   pre-vote  the node has lost the root. It binds nobody, so a lone candidate disturbs nothing.
 //   vote      the node follows no lower term from now on, and returns its newest heartbeat.
 //
-// Each needs more than half of the live nodes, and so meets the quorum of every commit. The
+// Each needs more than half of the live voters, and so meets the quorum of every commit. The
 // candidate continues from the newest heartbeat that it gets. Its first view, once committed, makes
 // it the root of the mesh, where it collects the log and resumes the jobs (Root::recover_state).
 #pragma once
@@ -25,9 +25,11 @@ class Election {
 
   // After each answer, with its payload. Returns true if `state` has entered the next phase.
   bool count_votes(const Bytes& accepted_heartbeat);
+  // Whether the tree has voters that this candidate does not know, so that it cannot win.
+  bool is_outdated() const;
 
  private:
-  bool is_majority(const IndexSet& voters, const IndexSet& dead_nodes) const;
+  bool is_majority(const IndexSet& voters, const Joins& joins, const IndexSet& dead_nodes) const;
   bool adopt_state(const IndexSet& voters);
 
   const membership::Context& context_;

@@ -54,7 +54,8 @@ bool SuccessorSearch::may_root_be_starved() const {
   const NodeTable& table = *context_.table;
   return starvation_time_ > context_.get_time() - kLeaseDuration &&
          table.get_machine_index(kRootNode) == table.get_machine_index(context_.self) &&
-         table.count_machine_nodes(context_.self) > kMaxUncrowdedNodeCount;
+         table.count_machine_nodes(context_.self, context_.view.dead_nodes) >
+             kMaxUncrowdedNodeCount;
 }
 
 bool SuccessorSearch::can_host_root() const {
@@ -150,7 +151,8 @@ bool SuccessorSearch::is_remote_node(NodeIndex node) const {
   const NodeTable& table = *context_.table;
   return node < table.get_node_count() &&
          (table.get_machine_index(node) != table.get_machine_index(context_.self) ||
-          2 * table.count_machine_nodes(context_.self) > context_.get_live_nodes().size());
+          2 * table.count_machine_nodes(context_.self, context_.view.dead_nodes) >
+              context_.get_live_nodes().size());
 }
 
 void SuccessorSearch::handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame) {
@@ -208,10 +210,11 @@ void SuccessorSearch::start_candidate(Duration root_silence, bool has_root_crash
                                            root_silence / std::chrono::milliseconds(1)));
   View view = context_.view;
   view.epoch = get_first_epoch(own_term_);
+  view.joins = context_.joins;
   wire::CandidacyT candidacy;
   candidacy.view =
       std::make_unique<wire::MembershipViewT>(encode_view<wire::MembershipViewT>(view));
-  start_root_(candidacy);
+  start_root_(*context_.table, candidacy);
 }
 
 }  // namespace banyan::failover

@@ -28,7 +28,7 @@ namespace banyan::failover {
 
 class SuccessorSearch {
  public:
-  using RootStarter = std::function<void(const wire::CandidacyT&)>;
+  using RootStarter = std::function<void(const NodeTable&, const wire::CandidacyT&)>;
 
   SuccessorSearch(const membership::Context& context, membership::PeerLinks& links,
                   const Voter& voter, RootStarter start_root)

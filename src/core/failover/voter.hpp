@@ -16,7 +16,7 @@ class Voter {
   bool has_accepted() const { return accepted_frame_.type != 0; }
   Bytes encode_accepted() const { return has_accepted() ? encode_frame(accepted_frame_) : Bytes(); }
   // A root ends with its host, so that must not be a node that it would declare dead.
-  IndexSet get_eligible_hosts() const { return context_.get_live_nodes() - proposed_dead_nodes_; }
+  IndexSet get_eligible_hosts() const { return context_.get_voters() - proposed_dead_nodes_; }
 
   bool grants_ballot(const membership::Heartbeat& heartbeat, Duration root_silence) const {
     const Term term = heartbeat.view.get_term();

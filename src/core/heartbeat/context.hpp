@@ -15,7 +15,20 @@ struct Context {
   std::shared_ptr<const NodeTable> table;
   NodeIndex self;
   View view;
+  // The newest of any view, also of a candidate's. `table` has all of its nodes.
+  Joins joins;
 
+  // Returns false if this process has missed nodes of `other_joins`.
+  bool adopt_joins(const Joins& other_joins) {
+    if (other_joins <= joins) return true;
+    if (!other_joins.can_extend_table(*table)) return false;
+    joins = other_joins;
+    table = std::make_shared<NodeTable>(joins.extend_table(*table));
+    return true;
+  }
+  IndexSet get_voters() const {
+    return IndexSet({0, joins.get_voter_end(*table)}) - view.dead_nodes;
+  }
   TimePoint get_time() const { return scheduler.get_time(); }
   uint32_t get_node_count() const { return table->get_node_count(); }
   IndexSet get_live_nodes() const { return IndexSet({0, get_node_count()}) - view.dead_nodes; }
@@ -32,9 +45,7 @@ struct Context {
     return nodes;
   }
   // Heartbeats ignore bypasses: probes take them past a silent node.
-  Tree get_heartbeat_tree(const IndexSet& dead_nodes) const {
-    return {get_node_count(), table->get_radix(), dead_nodes};
-  }
+  Tree get_heartbeat_tree(const IndexSet& dead_nodes) const { return Tree(*table, dead_nodes); }
 };
 
 }  // namespace banyan::membership

@@ -16,6 +16,10 @@ std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, IndexRange no
     message->view()->UnPackTo(&view_message);
     view = decode_view(view_message);
   }
+  std::optional<Joins> proposed_joins;
+  if (const wire::Joins* joins = message->proposed_joins()) {
+    proposed_joins = Joins::from_wire(std::unique_ptr<wire::JoinsT>(joins->UnPack()).get());
+  }
   RelayMap relays;
   for (uint32_t index = 0; index < flatbuffers::VectorLength(message->relays()); ++index) {
     relays.emplace(message->relays()->Get(index)->node(), message->relays()->Get(index)->relay());
@@ -25,6 +29,7 @@ std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, IndexRange no
                    .committed_sequence = message->committed_sequence(),
                    .view = std::move(view),
                    .proposed_dead_nodes = decode_node_set(message->proposed_dead_nodes()),
+                   .proposed_joins = std::move(proposed_joins),
                    .answers = SequenceTable::from_wire(message->answers(), nodes),
                    .deferrals = SequenceTable::from_wire(message->deferrals(), nodes),
                    .undelivered_round = message->undelivered_round(),
@@ -41,6 +46,7 @@ Frame Heartbeat::to_frame() const {
   message.committed_sequence = committed_sequence;
   message.view = std::make_unique<wire::MembershipViewT>(encode_view<wire::MembershipViewT>(view));
   message.proposed_dead_nodes = encode_node_set(proposed_dead_nodes);
+  if (proposed_joins) message.proposed_joins = proposed_joins->to_wire();
   message.answers = answers.to_wire(view.dead_nodes);
   message.deferrals = deferrals.to_wire();
   message.undelivered_round = undelivered_round;

@@ -34,6 +34,7 @@ struct Heartbeat {
   bool is_view_published() const {
     return view.get_term() == 0 || view.epoch != get_first_epoch(view.get_term());
   }
+  bool has_proposal() const { return !proposed_dead_nodes.empty() || proposed_joins; }
   // The lowest sequence of the rounds that began less than `timeout` before the current one.
   Sequence get_cutoff(Duration timeout) const {
     return get_first_sequence(get_round(sequence) - to_rounds(timeout) + 1);
@@ -46,6 +47,8 @@ struct Heartbeat {
   View view;
   // Dead in the next view, once this is committed. It does not change until then.
   IndexSet proposed_dead_nodes;
+  // Likewise its next `joins`. At most one of the two is open.
+  std::optional<Joins> proposed_joins;
   // The newest heartbeat that each node has answered. 0 until its first answer.
   SequenceTable answers;
   // When nodes are otherwise known to have run. It defers a declaration, but grants no lease.

@@ -68,6 +68,7 @@ void Prober::update_tree() {
   for (const NodeIndex child : children_) targets_.insert(child);
   indirect_targets_ = indirect_targets_ - dead_nodes;
   sectors_.remove_nodes(dead_nodes);
+  sectors_.set_node_count(context_.get_node_count());
   std::erase_if(relaying_helpers_, [&](const auto& entry) {
     return dead_nodes.contains(entry.first) || dead_nodes.contains(entry.second);
   });

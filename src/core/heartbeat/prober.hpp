@@ -41,7 +41,7 @@ class Prober {
   // Many nodes may be uncovered without any failure. In the next rounds only stale ones are
   // delegated.
   void delay_search();
-  // The context's view has new deaths.
+  // The context's view has new deaths or nodes.
   void update_tree();
   // The following answers have sequences of another ballot.
   void reset_answers() { covering_answers_ = {}; }

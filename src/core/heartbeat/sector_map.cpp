@@ -30,6 +30,16 @@ SectorMap::SectorMap(uint32_t node_count) {
   check_invariant(sectors_.size() <= kMaxSectorCount, "the root has a bounded number of delegates");
 }
 
+// A search that is in progress keeps its delegates.
+void SectorMap::set_node_count(uint32_t node_count) {
+  if (node_count == sectors_.back().nodes.end) return;
+  if (delegates_.empty()) {
+    sectors_ = SectorMap(node_count).sectors_;
+  } else {
+    sectors_.back().nodes.end = node_count;
+  }
+}
+
 void SectorMap::start_round(const IndexSet& targets, const IndexSet& responsive_nodes) {
   ++round_;
   if (targets.empty() && targets_.empty() && delegates_.empty()) return;

@@ -25,6 +25,7 @@ class SectorMap {
   // Returns the delegates that have got a further sector.
   std::vector<NodeIndex> assign_sectors(const IndexSet& responsive_nodes);
   void record_report(NodeIndex helper);
+  void set_node_count(uint32_t node_count);
   // They are neither targets nor delegates any more.
   void remove_nodes(const IndexSet& nodes);
 

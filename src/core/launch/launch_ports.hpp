@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -51,6 +52,9 @@ struct LaunchCallbacks {
   std::function<void(const std::string& reason)> on_failed;
   // Optional; only on the root, before on_committed. A host was replaced, or stalls the launch.
   std::function<void(const std::string& message)> on_warning;
+  // Optional; only on the root, in place of on_committed, for daemons that join a running tree.
+  // They wait for RootLaunch::commit_joined_table.
+  std::function<void(const std::map<SlotIndex, NodeEntry>&)> on_daemons_ready;
 };
 
 }  // namespace banyan

@@ -65,6 +65,7 @@ RootLaunch::RootLaunch(const LaunchPorts& ports, const NodeEntry& self,
 }
 
 void RootLaunch::on_progress(wire::LaunchProgressT progress) {
+  if (is_joining_) return;  // the tree finds out about further failures
   for (const auto& callback : progress.callbacks) {
     entries_.emplace(callback->slot,
                      NodeEntry{std::move(*callback->endpoint), callback->incarnation});
@@ -155,8 +156,23 @@ void RootLaunch::commit_when_confirmed() {
   const bool was_confirming = std::exchange(is_confirming_, can_commit());
   if (!is_confirming_) return;
   if (tolerates_failures() && !was_confirming) request_confirmations(get_requested_round() + 1);
-  if (get_confirmed_round() == get_requested_round()) commit_table();
+  if (get_confirmed_round() != get_requested_round()) return;
+  callbacks_.on_daemons_ready ? report_ready_daemons() : commit_table();
 }
+
+void RootLaunch::report_ready_daemons() {
+  cancel_timers();
+  is_joining_ = true;
+  get_spawn_queue().stop_spawning();
+  std::vector<HostFailure> failures;
+  for (SlotIndex slot = 0; slot < slot_count_; ++slot) {
+    if (!entries_.contains(slot)) failures.push_back({get_host(slot), get_failure_cause(slot)});
+  }
+  if (!failures.empty()) callbacks_.on_warning(describe_failures(failures.front(), failures));
+  callbacks_.on_daemons_ready(entries_);
+}
+
+void RootLaunch::commit_joined_table(const NodeTable& table) { commit_subtree(table.get_frame()); }
 
 bool RootLaunch::can_commit() const {
   const SlotIndex first_retry_slot = slot_count_ - retry_node_count_;
@@ -173,9 +189,12 @@ bool RootLaunch::can_commit() const {
   for (const SlotIndex slot : get_unresponsive_slots().to_vector()) {
     if (entries_.contains(slot)) return false;
   }
-  for (SlotIndex slot = 0; slot < get_node_count(); ++slot) {
+  // A resident tree keeps its spares, so it waits for them too.
+  const bool is_resident = get_options().is_resident;
+  for (SlotIndex slot = 0; slot < (is_resident ? slot_count_ : get_node_count()); ++slot) {
     if (!entries_.contains(slot) && !failure_causes_.contains(slot)) {
-      return !(has_enough_daemons_ ? replacement_timer_ : silence_timer_).is_pending();
+      return !(has_enough_daemons_ && !is_resident ? replacement_timer_ : silence_timer_)
+                  .is_pending();
     }
   }
   return true;
@@ -194,6 +213,13 @@ void RootLaunch::assign_nodes() {
     callbacks_.on_warning(fmt::format("spare host {} replaces {} as node {}: {}",
                                       get_host(node_slots_.back()), get_host(slot),
                                       node_slots_.size() - 1, get_failure_cause(slot)));
+  }
+  if (!get_options().is_resident) return;
+  for (; spare != entries_.end(); ++spare) node_slots_.push_back(spare->first);
+  for (SlotIndex slot = get_node_count(); slot < slot_count_ && callbacks_.on_warning; ++slot) {
+    if (entries_.contains(slot)) continue;
+    callbacks_.on_warning(
+        fmt::format("spare host {} is left out: {}", get_host(slot), get_failure_cause(slot)));
   }
 }
 

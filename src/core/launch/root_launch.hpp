@@ -19,6 +19,8 @@ class RootLaunch final : public SpawnTree {
   // Only after the commit. Changes the indexes in `map` from those of TreeSpec.hosts to those of
   // the committed nodes. Returns the failure of a host that `map` needs and the tree lacks.
   std::optional<std::string> translate_map(std::vector<wire::MapBlock>& map) const;
+  // After on_daemons_ready. `table` has those daemons.
+  void commit_joined_table(const NodeTable& table);
 
  private:
   void on_tick() override;
@@ -37,6 +39,7 @@ class RootLaunch final : public SpawnTree {
   void assign_nodes();
   void cancel_timers();
   void commit_table();
+  void report_ready_daemons();
   IndexSet get_awaited_slots() const;
   void handle_timeout(uint64_t timeout_ms);
   std::string get_failure_cause(SlotIndex slot) const;
@@ -55,6 +58,7 @@ class RootLaunch final : public SpawnTree {
   std::optional<SlotIndex> fatal_slot_;  // of the first failure that the tree cannot tolerate
   bool has_pending_spawns_ = false;      // valid with fatal_slot_; outlives the SpawnQueue
   IndexSet missing_slots_;
+  bool is_joining_ = false;          // from on_daemons_ready on
   bool is_confirming_ = false;       // can_commit has held since the last ConfirmationRequest
   bool has_enough_daemons_ = false;  // with the spares that have called back
   bool has_warned_of_stall_ = false;

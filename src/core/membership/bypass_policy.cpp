@@ -54,8 +54,7 @@ IndexSet BypassPolicy::find_blocking_nodes(const Tree& tree, const IndexSet& sil
 
 IndexSet BypassPolicy::choose_bypassed_nodes(const IndexSet& starting_nodes) {
   const View& view = context_.view;
-  const Tree tree(context_.get_node_count(), context_.table->get_radix(), view.dead_nodes,
-                  view.bypassed_nodes);
+  const Tree tree(*context_.table, view.dead_nodes, view.get_leaf_nodes(*context_.table));
   const IndexSet nodes = context_.get_live_nodes() - starting_nodes;
   const auto find_silent_nodes = [&](Duration timeout) {
     return nodes - state_.answers.find_nodes_since(state_.get_cutoff(timeout));

@@ -78,6 +78,8 @@ class LeaseGuard {
     set_kill_time_(now + kFirstLeaseDuration);
     valid_until_ = now + kFailureTimeout - 2 * kHeartbeatInterval;
   }
+  // For a node that joins a running tree, whose silence has counted since its admission.
+  void revoke_first_lease() { valid_until_ = TimePoint::min(); }
   // Before ranks start. Returns false if the lease of renew_before_commit was already replaced.
   bool shorten_first_lease(TimePoint now) {
     if (!is_first_lease_.exchange(false)) return false;

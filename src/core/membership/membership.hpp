@@ -12,6 +12,7 @@
 //   4. A committed heartbeat that shows a node's answer is that node's lease (LeaseTracker).
 //   5. Views also route the control tree around silent nodes (BypassPolicy).
 //   6. The nodes of a resident tree replace a silent root (core/failover/election.hpp).
+//   7. Such a tree adds and promotes nodes as it declares deaths: by a proposal and its commit.
 //
 // Heartbeats are committed apart from the replicated log (collectives/log_replicator.hpp), although
 // both use quorums: the log shares a thread and links with job data, which no lease may wait for.
@@ -49,8 +50,9 @@ struct MembershipCallbacks {
   std::function<void(const membership::Lease&)> on_lease = [](const membership::Lease&) {};
   // On a node: how long after its lease's expiry_time it will end, as far as it knows.
   std::function<void(Duration)> on_exit_deferred = [](Duration) {};
-  // On a node of a resident tree: it must start a root process, which gets the argument.
-  std::function<void(const wire::CandidacyT&)> start_root = [](const wire::CandidacyT&) {};
+  // On a node of a resident tree: it must start a root process, which gets the arguments.
+  std::function<void(const NodeTable&, const wire::CandidacyT&)> start_root =
+      [](const NodeTable&, const wire::CandidacyT&) {};
   // On the root, each round: whether RootMembership::record_confirmation could have an effect.
   std::function<void(bool has_suspects)> on_round = [](bool) {};
   // On the root: a node has called send_dial_request.

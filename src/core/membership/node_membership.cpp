@@ -115,6 +115,8 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
     return;
   }
   if (term != 0 && !context_.table->is_resident()) return;
+  // The main thread has the missing view, and is about to pass it on.
+  if (!context_.adopt_joins(heartbeat.view.joins)) return;
   search_.record_term(term);
   const bool is_granted = voter_.grants_ballot(heartbeat, get_root_silence());
   // A node withdraws its own candidate once it hears the root again.
@@ -175,6 +177,7 @@ bool NodeMembership::adopt_view(const View& view) {
     fence_out(FencingReason::kDeclaredDead);
     return false;
   }
+  if (!context_.adopt_joins(view.joins)) return false;
   if (view.root && view.get_term() != context_.view.get_term()) {
     context_.table = context_.table->replace_root(*view.root);
     links_.close_peer(kRootNode);
@@ -320,7 +323,7 @@ void NodeMembership::watch_root(Duration timer_delay) {
 }
 
 void NodeMembership::handle_root_crash() {
-  if (voter_.has_accepted()) {
+  if (voter_.has_accepted() || context_.self >= context_.table->get_launch_node_count()) {
     watch_root();
   } else {
     fence_out(FencingReason::kRootCrashed);

@@ -37,8 +37,8 @@ RootMembership::RootMembership(Scheduler& scheduler, Transport& transport,
                         .on_incoming_link_closed = [](LinkId) {}}),
       state_{.view = context_.view},
       is_starting_(!candidacy),
-      has_remote_nodes_(table->count_machine_nodes(kRootNode) < table->get_node_count()),
       round_time_(scheduler.get_time()) {
+  adopt_joins(context_.view.joins);
   if (candidacy) {
     election_.emplace(context_, state_);
   } else {
@@ -177,7 +177,7 @@ void RootMembership::advance_round() {
     search_progress_.start_round(get_round(state_.sequence), prober_.is_searching());
     update_suspects();
     stale_nodes_ = find_silent_nodes(kBypassTimeout) - get_starting_nodes();
-    propose_deaths();
+    propose_change();
     if (state_.is_view_published()) {
       publish_view(bypass_policy_.choose_bypassed_nodes(get_starting_nodes()));
     }
@@ -233,7 +233,7 @@ void RootMembership::end_outage() {
 void RootMembership::run_update() {
   if (election_) return;
   if (std::exchange(has_outage_ended_, false)) callbacks_.on_outage_ended();
-  if (propose_deaths() || is_urgent_heartbeat_due()) send_extra_heartbeat();
+  if (propose_change() || is_urgent_heartbeat_due()) send_extra_heartbeat();
 }
 
 bool RootMembership::is_urgent_heartbeat_due() const {
@@ -248,12 +248,27 @@ IndexSet RootMembership::find_timed_out_nodes(Duration timeout) const {
   return round ? nodes - state_.answers.find_nodes_since(get_first_sequence(*round)) : nodes;
 }
 
-bool RootMembership::propose_deaths() {
+void RootMembership::request_joins(Joins joins) {
+  if (is_fenced_out_) return;
+  requested_joins_ = std::move(joins);
+  update_timer_.start({}, [this] { run_update(); });
+}
+
+bool RootMembership::propose_change() {
   // A root that has lost its quorum misses nodes that the others may well reach.
-  if (!state_.proposed_dead_nodes.empty() || !state_.is_view_published() ||
+  if (state_.has_proposal() || !state_.is_view_published() ||
       state_.committed_sequence < state_.get_cutoff(kBypassTimeout)) {
     return false;
   }
+  if (propose_deaths()) return true;
+  if (!requested_joins_) return false;
+  check_invariant(*requested_joins_ > context_.view.joins, "joins only advance");
+  state_.proposed_joins = std::exchange(requested_joins_, std::nullopt);
+  proposal_sequence_ = sent_sequence_ + 1;
+  return true;
+}
+
+bool RootMembership::propose_deaths() {
   const Duration timeout = get_failure_timeout(context_.table->is_resident());
   const IndexSet silent_nodes = find_timed_out_nodes(timeout);
   const IndexSet crashed_nodes = prober_.confirm_crashes() - silent_nodes;
@@ -276,10 +291,10 @@ bool RootMembership::propose_deaths() {
   return true;
 }
 
-bool RootMembership::publish_view(const IndexSet& bypassed_nodes,
-                                  const IndexSet& newly_dead_nodes) {
+bool RootMembership::publish_view(const IndexSet& bypassed_nodes, const IndexSet& newly_dead_nodes,
+                                  const std::optional<Joins>& joins) {
   View& view = context_.view;
-  if (state_.is_view_published() && newly_dead_nodes.empty() &&
+  if (state_.is_view_published() && newly_dead_nodes.empty() && !joins &&
       bypassed_nodes == view.bypassed_nodes) {
     return false;
   }
@@ -297,12 +312,24 @@ bool RootMembership::publish_view(const IndexSet& bypassed_nodes,
   log_change("node_restored", view.bypassed_nodes - bypassed_nodes);
   view.dead_nodes |= newly_dead_nodes;
   view.bypassed_nodes = bypassed_nodes - view.dead_nodes;
+  if (joins) {
+    const NodeIndex first_new_node = context_.get_node_count();
+    adopt_joins(view.joins = *joins);
+    // Their silence counts from here.
+    state_.answers.raise_nodes(IndexSet({first_new_node, context_.get_node_count()}),
+                               state_.sequence);
+  }
   state_.view = view;
   bypass_policy_.record_view();
   prober_.update_tree();
   links_.close_dead_peers();
   callbacks_.on_view(view);
   return true;
+}
+
+void RootMembership::adopt_joins(const Joins& joins) {
+  check_invariant(context_.adopt_joins(joins), "a root has every promoted node");
+  has_remote_nodes_ = context_.table->count_machine_nodes(kRootNode) < context_.get_node_count();
 }
 
 void RootMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame) {
@@ -404,11 +431,15 @@ void RootMembership::record_answers(NodeIndex sender, const SequenceTable& answe
 }
 
 void RootMembership::count_votes(const Bytes& accepted_heartbeat) {
-  if (!election_->count_votes(accepted_heartbeat)) return;
+  if (!election_->count_votes(accepted_heartbeat)) {
+    if (election_->is_outdated()) fence_out(FencingReason::kSuperseded);
+    return;
+  }
   prober_.reset_answers();
   if (state_.phase == Phase::kElected) {
     election_.reset();
     context_.view = state_.view;
+    adopt_joins(context_.view.joins);
     crashed_nodes_ = state_.recently_crashed_nodes;
     crash_time_ = context_.get_time();
     search_progress_.start_round(get_round(state_.sequence), /*is_searching=*/false);
@@ -424,11 +455,11 @@ void RootMembership::count_votes(const Bytes& accepted_heartbeat) {
   send_extra_heartbeat();
 }
 
-// At least half of the live nodes meet every majority, and a tie goes to the side of the root.
+// At least half of the voters meet every majority, and a tie goes to the side of the root.
 void RootMembership::commit_heartbeats() {
-  const IndexSet live_nodes = context_.get_live_nodes();
+  const IndexSet voters = context_.get_voters();
   const Sequence sequence =
-      state_.answers.find_common_sequence(live_nodes, (live_nodes.size() + 1) / 2).value_or(0);
+      state_.answers.find_common_sequence(voters, (voters.size() + 1) / 2).value_or(0);
   if (sequence < first_sequence_ || sequence <= state_.committed_sequence) return;
   state_.committed_sequence = sequence;
   lease_->set_deadline(context_.get_time() + kLeaseDuration);
@@ -437,12 +468,12 @@ void RootMembership::commit_heartbeats() {
     commit_callbacks_.extract(commit_callbacks_.begin()).mapped()();
   }
   const bool is_first_view = !state_.is_view_published();
-  if (!is_first_view && (state_.proposed_dead_nodes.empty() || sequence < proposal_sequence_)) {
+  if (!is_first_view && (!state_.has_proposal() || sequence < proposal_sequence_)) {
     return;
   }
   publish_view(
       is_first_view ? bypass_policy_.inherit_bypassed_nodes() : context_.view.bypassed_nodes,
-      std::exchange(state_.proposed_dead_nodes, {}));
+      std::exchange(state_.proposed_dead_nodes, {}), std::exchange(state_.proposed_joins, {}));
   send_extra_heartbeat();
   schedule_update();
 }

@@ -25,6 +25,9 @@ class RootMembership final : public Membership {
   // `on_recorded` runs, possibly inline, once a successor too would know that they have run.
   void record_confirmation(const IndexSet& nodes, TimePoint request_time,
                            std::function<void()> on_recorded);
+  // In a resident tree, once its first view is published: a later view will have `joins`, unless
+  // this root is replaced. They must follow those of the current view.
+  void request_joins(Joins joins);
   // The live nodes that have left several rounds unanswered.
   IndexSet get_silent_nodes() const { return find_silent_nodes(membership::kRootTimeout); }
   // Those that have missed a round, except the ones that may only be hidden by such a parent.
@@ -60,9 +63,12 @@ class RootMembership final : public Membership {
   void end_outage();
   void run_update();
   bool is_urgent_heartbeat_due() const;
-  // Both return whether the state has changed, so that the nodes need a heartbeat.
+  // These return whether the state has changed, so that the nodes need a heartbeat.
+  bool propose_change();
   bool propose_deaths();
-  bool publish_view(const IndexSet& bypassed_nodes, const IndexSet& newly_dead_nodes = {});
+  bool publish_view(const IndexSet& bypassed_nodes, const IndexSet& newly_dead_nodes = {},
+                    const std::optional<Joins>& joins = std::nullopt);
+  void adopt_joins(const Joins& joins);
   IndexSet find_silent_nodes(Duration timeout) const;
   IndexSet find_timed_out_nodes(Duration timeout) const;
   IndexSet get_starting_nodes() const;
@@ -78,7 +84,8 @@ class RootMembership final : public Membership {
   std::optional<failover::Election> election_;
   std::optional<membership::ExpiryTimer> lease_;  // in a resident tree
   bool is_starting_;
-  bool has_remote_nodes_;
+  bool has_remote_nodes_ = false;
+  std::optional<Joins> requested_joins_;
   bool are_nodes_suspended_ = false;
   bool is_fenced_out_ = false;
   membership::Sequence first_sequence_ = 1;     // of the elected phase

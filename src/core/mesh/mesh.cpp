@@ -4,11 +4,11 @@
 
 namespace banyan {
 
-Mesh::Mesh(Scheduler& scheduler, std::shared_ptr<const NodeTable> table, NodeIndex self)
+Mesh::Mesh(Scheduler& scheduler, const std::shared_ptr<const NodeTable>& table, NodeIndex self)
     : scheduler_(scheduler),
-      table_(std::move(table)),
+      table_(*table),
       self_(self),
-      control_tree_(table_->get_node_count(), table_->get_radix()),
+      control_tree_(table_),
       data_tree_(control_tree_) {
   update_control_children();
 }
@@ -31,16 +31,16 @@ std::vector<NodeIndex> Mesh::get_control_children(const IndexSet& nodes) const {
 }
 
 bool Mesh::is_quorum(const IndexSet& nodes) const {
-  return std::is_gteq(compare_sides(nodes, table_->get_node_count(), view_.dead_nodes));
+  return std::is_gteq(compare_sides(nodes, get_voter_end(), view_.dead_nodes));
 }
 
 NodeEntry Mesh::get_entry(NodeIndex node) const {
-  return node == kRootNode && view_.root ? *view_.root : table_->get_entry(node);
+  return node == kRootNode && view_.root ? *view_.root : table_.get_entry(node);
 }
 
 bool Mesh::is_excluded_from(const View& view) const {
   if (!is_root()) return view.dead_nodes.contains(self_);
-  return view.root && view.root->incarnation != table_->get_entry(kRootNode).incarnation;
+  return view.root && view.root->incarnation != table_.get_entry(kRootNode).incarnation;
 }
 
 void Mesh::report_fenced_out() const {
@@ -57,12 +57,13 @@ void Mesh::install_view(const View& view) {
     report_fenced_out();
     return;
   }
+  if (!view.joins.can_extend_table(table_)) return;
+  table_ = view.joins.extend_table(table_);
   IndexSet newly_dead_nodes = view.dead_nodes - view_.dead_nodes;
   if (!is_root() && view.get_term() != view_.get_term()) newly_dead_nodes.insert(kRootNode);
   view_ = view;
-  control_tree_ =
-      Tree(table_->get_node_count(), table_->get_radix(), view.dead_nodes, view.bypassed_nodes);
-  data_tree_ = Tree(table_->get_node_count(), table_->get_radix(), view.dead_nodes);
+  control_tree_ = Tree(table_, view.dead_nodes, view.get_leaf_nodes(table_));
+  data_tree_ = Tree(table_, view.dead_nodes);
   update_control_children();
   for (const auto& observer : view_observers_) observer(newly_dead_nodes);
 }

@@ -37,7 +37,7 @@ class Mesh {
   // On a node, newly_dead_nodes contains kRootNode if the view has a new root.
   using ViewObserver = std::function<void(const IndexSet& newly_dead_nodes)>;
 
-  Mesh(Scheduler& scheduler, std::shared_ptr<const NodeTable> table, NodeIndex self);
+  Mesh(Scheduler& scheduler, const std::shared_ptr<const NodeTable>& table, NodeIndex self);
   virtual ~Mesh() = default;
 
   // `peer` is another node or kRootNode. Never delivers inline. The queue has no limit of its own:
@@ -67,15 +67,18 @@ class Mesh {
 
   Dispatcher<const Sender&>& get_dispatcher() { return dispatcher_; }
   Scheduler& get_scheduler() const { return scheduler_; }
-  const NodeTable& get_node_table() const { return *table_; }
+  // The reference stays valid when a view adds nodes.
+  const NodeTable& get_node_table() const { return table_; }
   // For kRootNode, the root of the current view.
   NodeEntry get_entry(NodeIndex node) const;
   NodeIndex get_self() const { return self_; }
   bool is_root() const { return self_ == kRootNode; }
   const View& get_view() const { return view_; }
   const Tree& get_control_tree() const { return control_tree_; }
-  IndexSet get_all_nodes() const { return IndexSet({0, table_->get_node_count()}); }
-  // Whether `nodes` include at least half of the live nodes, and so one of every majority.
+  IndexSet get_all_nodes() const { return IndexSet({0, table_.get_node_count()}); }
+  // The later nodes are still joining.
+  NodeIndex get_voter_end() const { return view_.joins.get_voter_end(table_); }
+  // Whether `nodes` include at least half of the voters, and so one of every majority.
   bool is_quorum(const IndexSet& nodes) const;
   NodeIndex get_control_parent() const { return control_tree_.get_parent(self_); }
   // The children in the control tree whose subtrees contain a live member of `nodes`.
@@ -95,7 +98,7 @@ class Mesh {
   void update_control_children();
 
   Scheduler& scheduler_;
-  std::shared_ptr<const NodeTable> table_;
+  NodeTable table_;
   NodeIndex self_;
   View view_;
   Tree control_tree_;

@@ -28,8 +28,8 @@ NodeIndex select_next_hop(NodeIndex self, NodeIndex destination, const IndexSet&
 }  // namespace
 
 ReliableMesh::ReliableMesh(Scheduler& scheduler, Transport& transport,
-                           std::shared_ptr<const NodeTable> table, NodeIndex self)
-    : Mesh(scheduler, std::move(table), self), transport_(transport) {
+                           const std::shared_ptr<const NodeTable>& table, NodeIndex self)
+    : Mesh(scheduler, table, self), transport_(transport) {
   add_view_observer(
       [this](const IndexSet& newly_dead_nodes) { handle_view_change(newly_dead_nodes); });
   get_dispatcher().add_handler<wire::MeshForward>(

@@ -20,8 +20,8 @@ namespace banyan {
 class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carrier {
  public:
   // Becomes the handler of `transport`, which must outlive the mesh.
-  ReliableMesh(Scheduler& scheduler, Transport& transport, std::shared_ptr<const NodeTable> table,
-               NodeIndex self);
+  ReliableMesh(Scheduler& scheduler, Transport& transport,
+               const std::shared_ptr<const NodeTable>& table, NodeIndex self);
   ReliableMesh(const ReliableMesh&) = delete;
   ReliableMesh& operator=(const ReliableMesh&) = delete;
   ~ReliableMesh() override;

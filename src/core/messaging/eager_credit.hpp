@@ -52,8 +52,10 @@ class EagerCredit {
   };
 
   uint32_t get_allowance(NodeIndex peer) const {
-    return get_eager_allowance(mesh_.get_node_table().get_node_count(), streams_.has_bulk_relays(),
-                               mesh_.get_self(), peer);
+    // Both ends must agree on it, whichever nodes have joined since.
+    const uint32_t node_count =
+        std::max({mesh_.get_node_table().get_launch_node_count(), mesh_.get_self() + 1, peer + 1});
+    return get_eager_allowance(node_count, streams_.has_bulk_relays(), mesh_.get_self(), peer);
   }
 
   const Mesh& mesh_;

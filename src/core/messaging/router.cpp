@@ -40,9 +40,9 @@ Router::Router(Mesh& mesh, PacketHandler handler, PacketSource source)
     : mesh_(mesh),
       handler_(std::move(handler)),
       source_(std::move(source)),
-      express_routes_(mesh.get_node_table().get_node_count(), mesh.get_node_table().get_radix(),
-                      Lane::Express),
-      bulk_routes_(mesh.get_node_table().get_node_count(), mesh.get_node_table().get_radix(),
+      express_routes_(mesh.get_node_table().get_launch_node_count(),
+                      mesh.get_node_table().get_radix(), Lane::Express),
+      bulk_routes_(mesh.get_node_table().get_launch_node_count(), mesh.get_node_table().get_radix(),
                    Lane::Bulk) {
   mesh.get_dispatcher().add_handler<wire::PacketBatch>(
       [this](const Sender& sender, const wire::PacketBatch& batch, const Frame& frame) {

@@ -23,12 +23,15 @@ Routes::Routes(uint32_t node_count, uint32_t radix, Lane lane)
 NodeIndex Routes::choose_next_hop(NodeIndex node, NodeIndex destination,
                                   const IndexSet& dead_nodes) const {
   if (node + 1 == destination || destination + 1 == node) return destination;
+  if (digit_count_ == 1) return destination;
+  // No later node relays, so a join changes no route.
+  const uint32_t node_count = std::max({node_count_, node + 1, destination + 1});
   uint32_t modulus = base_;
   while (node % modulus == destination % modulus) modulus *= base_;
   const uint32_t low_digits = destination % modulus;
   // The destination is one of the candidates.
   for (NodeIndex hop = node - node % modulus + low_digits;; hop += modulus) {
-    if (hop >= node_count_) hop = low_digits;
+    if (hop >= node_count) hop = low_digits;
     if (hop == destination || !dead_nodes.contains(hop)) return hop;
   }
 }

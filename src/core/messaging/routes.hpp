@@ -24,6 +24,7 @@ using wire::Lane;
 
 class Routes {
  public:
+  // `node_count` is that of the launch, and the routes also reach the nodes that join later.
   // `radix` is that of the control tree. One below the default also makes routes longer.
   Routes(uint32_t node_count, uint32_t radix, Lane lane);
 

@@ -14,23 +14,25 @@ bool is_same_machine(const NodeEntry& left, const NodeEntry& right) {
                             });
 }
 
-Frame encode_columns(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes,
-                     bool is_resident) {
-  wire::NodeColumnsT columns{.radix = radix, .is_resident = is_resident};
-  const NodeEntry* previous_entry = nullptr;
-  const auto append_entry = [&](const NodeEntry& entry) {
-    columns.incarnations.push_back(entry.incarnation);
-    columns.ports.push_back(entry.endpoint.port);
-    if (previous_entry != nullptr && is_same_machine(*previous_entry, entry)) {
-      columns.runs.pop_back();
-    } else {
-      std::ranges::copy(entry.endpoint.addresses, std::back_inserter(columns.addresses));
-    }
-    columns.runs.emplace_back(columns.ports.size(), columns.addresses.size(), entry.machine_index);
-    previous_entry = &entry;
-  };
-  std::ranges::for_each(nodes, append_entry);
-  append_entry(root);
+// `previous_entry` is the last one of `columns`, or null to begin a run.
+void append_entry(wire::NodeColumnsT& columns, const NodeEntry& entry,
+                  const NodeEntry* previous_entry) {
+  columns.incarnations.push_back(entry.incarnation);
+  columns.ports.push_back(entry.endpoint.port);
+  if (previous_entry != nullptr && is_same_machine(*previous_entry, entry)) {
+    columns.runs.pop_back();
+  } else {
+    std::ranges::copy(entry.endpoint.addresses, std::back_inserter(columns.addresses));
+  }
+  columns.runs.emplace_back(columns.ports.size(), columns.addresses.size(), entry.machine_index);
+}
+
+Frame encode_columns(wire::NodeColumnsT columns, const NodeEntry* previous_entry,
+                     std::span<const NodeEntry> nodes, const NodeEntry& root) {
+  for (const NodeEntry& entry : nodes) {
+    append_entry(columns, entry, std::exchange(previous_entry, &entry));
+  }
+  append_entry(columns, root, previous_entry);
   return make_frame(columns);
 }
 
@@ -38,7 +40,8 @@ Frame encode_columns(uint32_t radix, const NodeEntry& root, const std::vector<No
 
 NodeTable::NodeTable(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes,
                      bool is_resident)
-    : NodeTable(encode_columns(radix, root, nodes, is_resident)) {}
+    : NodeTable(
+          encode_columns({.radix = radix, .is_resident = is_resident}, nullptr, nodes, root)) {}
 
 NodeTable::NodeTable(Frame frame)
     : frame_(std::move(frame)),
@@ -57,6 +60,25 @@ std::optional<NodeTable> NodeTable::from_frame(const Frame& frame) {
 std::shared_ptr<const NodeTable> NodeTable::replace_root(const NodeEntry& root) const {
   auto table = std::make_shared<NodeTable>(*this);
   table->replaced_root_ = root;
+  return table;
+}
+
+NodeTable NodeTable::append_nodes(std::span<const NodeEntry> nodes) const {
+  wire::NodeColumnsT columns;
+  columns_->UnPackTo(&columns);
+  columns.added_node_count += nodes.size();
+  // The root's entry stays the last one.
+  const size_t run_index = find_run_index(node_count_ - 1);
+  const wire::MachineRun run = runs_[run_index];
+  columns.incarnations.pop_back();
+  columns.ports.pop_back();
+  columns.addresses.resize(run.address_end());
+  columns.runs.resize(run_index);
+  columns.runs.emplace_back(node_count_, run.address_end(), run.machine_index());
+  const NodeEntry last_node = get_entry(node_count_ - 1);
+  NodeTable table(encode_columns(std::move(columns), &last_node, nodes,
+                                 NodeTable(frame_).get_entry(kRootNode)));
+  table.replaced_root_ = replaced_root_;
   return table;
 }
 
@@ -97,8 +119,10 @@ bool NodeTable::is_consistent() const {
   };
   if (!is_aligned(columns_->incarnations()) || !is_aligned(columns_->addresses())) return false;
   const uint32_t entry_count = columns_->ports()->size();
-  return get_radix() >= 2 && entry_count != 0 && columns_->incarnations()->size() == entry_count &&
-         !runs_.empty() && runs_.back().entry_end() == entry_count &&
+  return get_radix() >= 2 && entry_count != 0 &&
+         columns_->added_node_count() < std::max(node_count_, 1U) &&
+         columns_->incarnations()->size() == entry_count && !runs_.empty() &&
+         runs_.back().entry_end() == entry_count &&
          runs_.back().address_end() == columns_->addresses()->size() &&
          std::ranges::adjacent_find(runs_, is_decreasing) == runs_.end();
 }
@@ -120,13 +144,16 @@ size_t NodeTable::find_run_index(uint32_t entry_index) const {
          runs_.begin();
 }
 
-uint32_t NodeTable::count_machine_nodes(NodeIndex node) const {
+uint32_t NodeTable::count_machine_nodes(NodeIndex node, const IndexSet& ignored_nodes) const {
   const uint32_t machine_index = get_machine_index(node);
   uint32_t count = 0;
   uint32_t run_begin = 0;
   for (const wire::MachineRun& run : runs_) {
     const uint32_t run_end = std::min(run.entry_end(), node_count_);  // without the root
-    if (run.machine_index() == machine_index) count += run_end - run_begin;
+    if (run.machine_index() == machine_index) {
+      count += ignored_nodes.empty() ? run_end - run_begin
+                                     : (IndexSet({run_begin, run_end}) - ignored_nodes).size();
+    }
     run_begin = run_end;
   }
   return count;

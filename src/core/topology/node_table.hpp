@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "core/base/index_set.hpp"
 #include "core/base/transport.hpp"
 #include "core/base/types.hpp"
 #include "wire/node_table_generated.h"
@@ -18,8 +19,9 @@ struct NodeEntry {
   uint32_t machine_index = 0;
 };
 
-// The result of the launch's commit phase: identical on every daemon, and immutable. It is read in
-// its wire encoding: 10 bytes per node, plus the addresses once per run of nodes on one machine.
+// The result of the launch's commit phase: identical on every daemon, and extended only by joins.
+// It is read in its wire encoding: 10 bytes per node, plus the addresses once per run of nodes on
+// one machine.
 class NodeTable {
  public:
   NodeTable(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes,
@@ -30,17 +32,20 @@ class NodeTable {
   // A table that shares this one's buffer. Its get_frame still names the first root.
   std::shared_ptr<const NodeTable> replace_root(const NodeEntry& root) const;
 
+  NodeTable append_nodes(std::span<const NodeEntry> nodes) const;
+
   // A resident tree needs a quorum of its nodes, and replaces a lost root.
   bool is_resident() const { return columns_->is_resident(); }
   uint32_t get_radix() const { return columns_->radix(); }
   uint32_t get_node_count() const { return node_count_; }
+  uint32_t get_launch_node_count() const { return node_count_ - columns_->added_node_count(); }
   // Both accept kRootNode, and throw std::out_of_range for any other index past the last node.
   NodeEntry get_entry(NodeIndex node) const;
   uint32_t get_machine_index(NodeIndex node) const;
   // Linear in the node count. Does not find the root.
   std::optional<NodeIndex> find_node(uint64_t incarnation) const;
   // The number of nodes on the machine of `node`, itself included.
-  uint32_t count_machine_nodes(NodeIndex node) const;
+  uint32_t count_machine_nodes(NodeIndex node, const IndexSet& ignored_nodes = {}) const;
 
  private:
   explicit NodeTable(Frame frame);

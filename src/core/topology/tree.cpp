@@ -1,6 +1,9 @@
 #include "core/topology/tree.hpp"
 
 #include <algorithm>
+#include <bit>
+
+#include "core/topology/node_table.hpp"
 
 namespace banyan {
 namespace {
@@ -18,9 +21,25 @@ IndexRange find_group(IndexRange range, uint32_t radix, NodeIndex node) {
 
 Tree::Tree(uint32_t node_count, uint32_t radix, IndexSet dead_nodes, const IndexSet& bypassed_nodes)
     : node_count_(node_count),
+      launch_node_count_(node_count),
       radix_(radix),
       dead_nodes_(std::move(dead_nodes)),
       ineligible_heads_(dead_nodes_ | bypassed_nodes) {}
+
+Tree::Tree(const NodeTable& table, const IndexSet& dead_nodes, const IndexSet& bypassed_nodes)
+    : Tree(table.get_node_count(), table.get_radix(), dead_nodes, bypassed_nodes) {
+  launch_node_count_ = table.get_launch_node_count();
+  if (node_count_ == launch_node_count_) return;
+  const IndexRange unused_indexes{node_count_, find_root_group(node_count_ - 1).end};
+  dead_nodes_.insert(unused_indexes);
+  ineligible_heads_.insert(unused_indexes);
+}
+
+IndexRange Tree::find_root_group(NodeIndex node) const {
+  if (node < launch_node_count_) return find_group({0, launch_node_count_}, radix_, node);
+  const NodeIndex first = launch_node_count_ * std::bit_floor(node / launch_node_count_);
+  return {first, 2 * first};
+}
 
 std::optional<NodeIndex> Tree::find_head(IndexRange group) const {
   const NodeIndex head = ineligible_heads_.find_next_absent(group.first);
@@ -30,7 +49,8 @@ std::optional<NodeIndex> Tree::find_head(IndexRange group) const {
 Tree::Position Tree::find_position(NodeIndex node) const {
   NodeIndex parent = kRootNode;
   for (IndexRange range{0, node_count_}; range.contains(node);) {
-    const IndexRange group = find_group(range, radix_, node);
+    const IndexRange group =
+        range.first == 0 ? find_root_group(node) : find_group(range, radix_, node);
     const auto head = find_head(group);
     if (head == node) return {parent, group};
     parent = head.value_or(parent);
@@ -42,7 +62,9 @@ Tree::Position Tree::find_position(NodeIndex node) const {
 NodeIndex Tree::get_parent(NodeIndex node) const { return find_position(node).parent; }
 
 IndexRange Tree::get_subtree(NodeIndex node) const {
-  return node == kRootNode ? IndexRange{0, node_count_} : find_position(node).subtree;
+  if (node == kRootNode) return {0, node_count_};
+  const IndexRange subtree = find_position(node).subtree;
+  return {subtree.first, std::min(subtree.end, std::max(node_count_, node + 1))};
 }
 
 void Tree::append_children(NodeIndex node, IndexRange group,
@@ -51,6 +73,7 @@ void Tree::append_children(NodeIndex node, IndexRange group,
     children.push_back(*head);
     return;
   }
+  if (dead_nodes_.find_next_absent(group.first) >= group.end) return;
   if (group.first != node && !dead_nodes_.contains(group.first)) children.push_back(group.first);
   const IndexRange rest{group.first + 1, group.end};
   for (IndexRange part{0, rest.first}; part.end < rest.end;) {
@@ -62,11 +85,11 @@ void Tree::append_children(NodeIndex node, IndexRange group,
 std::vector<NodeIndex> Tree::get_children(NodeIndex node) const {
   std::vector<NodeIndex> children;
   if (node != kRootNode) {
-    append_children(node, get_subtree(node), children);
+    append_children(node, find_position(node).subtree, children);
     return children;
   }
   for (IndexRange group; group.end < node_count_;) {
-    group = find_group({0, node_count_}, radix_, group.end);
+    group = find_root_group(group.end);
     append_children(node, group, children);
   }
   return children;

@@ -4,6 +4,9 @@
 // its head, and the rest of the group is split again. Groups never change. A group's head is its
 // first node that is neither dead nor bypassed, and a node's parent is the head of the smallest
 // enclosing group that has a head other than the node itself.
+//
+// Nodes that join later change no link: each doubling of the launch's node count is one more group
+// of the root, in which the unused indexes count as dead.
 #pragma once
 
 #include <cstdint>
@@ -15,11 +18,15 @@
 
 namespace banyan {
 
+class NodeTable;
+
 class Tree {
  public:
   // radix must be at least 2.
   Tree(uint32_t node_count, uint32_t radix, IndexSet dead_nodes = {},
        const IndexSet& bypassed_nodes = {});
+  explicit Tree(const NodeTable& table, const IndexSet& dead_nodes = {},
+                const IndexSet& bypassed_nodes = {});
 
   // In these functions `node` is a live node or, except in get_parent, kRootNode.
   NodeIndex get_parent(NodeIndex node) const;
@@ -36,11 +43,13 @@ class Tree {
     IndexRange subtree;
   };
 
+  IndexRange find_root_group(NodeIndex node) const;
   Position find_position(NodeIndex node) const;
   std::optional<NodeIndex> find_head(IndexRange group) const;
   void append_children(NodeIndex node, IndexRange group, std::vector<NodeIndex>& children) const;
 
   uint32_t node_count_;
+  uint32_t launch_node_count_;
   uint32_t radix_;
   IndexSet dead_nodes_;
   IndexSet ineligible_heads_;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/base/index_set.hpp"
+#include "core/topology/joins.hpp"
 #include "core/topology/node_set.hpp"
 #include "core/topology/node_table.hpp"
 
@@ -22,9 +23,6 @@ constexpr NodeIndex get_host_node(Term term) { return kMaxNodeCount - 1 - term %
 constexpr Term get_epoch_term(uint64_t epoch) { return static_cast<Term>(epoch >> 32); }
 constexpr uint64_t get_first_epoch(Term term) { return uint64_t{term} << 32; }
 
-// Counts the daemons that have held a node index before the current one.
-using Generation = uint32_t;
-
 // The membership of the daemon tree. Only the root creates views; equal epochs mean equal sets.
 // A daemon may skip epochs.
 struct View {
@@ -36,27 +34,25 @@ struct View {
   IndexSet bypassed_nodes;
   // Null in term 0, whose root is in the node table.
   std::shared_ptr<const NodeEntry> root;
-  // An index and its generation name one daemon. The daemons of the launch have generation 0, and
-  // are not listed. The sets are disjoint.
-  std::map<Generation, IndexSet> generations;
+  Joins joins;
 
-  Generation get_generation(NodeIndex node) const {
-    for (const auto& [generation, nodes] : generations) {
-      if (nodes.contains(node)) return generation;
-    }
-    return 0;
+  // Of the control tree. A joining node may not be running yet.
+  IndexSet get_leaf_nodes(const NodeTable& table) const {
+    return bypassed_nodes | IndexSet({joins.get_voter_end(table), table.get_node_count()});
   }
   Term get_term() const { return get_epoch_term(epoch); }
   bool operator==(const View& other) const {
     return epoch == other.epoch && dead_nodes == other.dead_nodes &&
-           bypassed_nodes == other.bypassed_nodes && generations == other.generations;
+           bypassed_nodes == other.bypassed_nodes && joins == other.joins;
   }
 };
 
-// Compares the number of live nodes in `nodes` with the number of the other live nodes.
-inline std::strong_ordering compare_sides(const IndexSet& nodes, uint32_t node_count,
+// Of the live nodes below `voter_end`, compares the number in `nodes` with that of the others.
+inline std::strong_ordering compare_sides(const IndexSet& nodes, NodeIndex voter_end,
                                           const IndexSet& dead_nodes) {
-  return 2 * (nodes - dead_nodes).size() <=> node_count - dead_nodes.size();
+  const IndexSet voters = IndexSet({0, voter_end}) - dead_nodes;
+  const uint32_t other_count = (voters - nodes).size();
+  return voters.size() - other_count <=> other_count;
 }
 
 // Message is wire::MeshViewT or wire::MembershipViewT.
@@ -66,11 +62,7 @@ Message encode_view(const View& view) {
   message.epoch = view.epoch;
   message.dead_nodes = encode_node_set(view.dead_nodes);
   message.bypassed_nodes = encode_node_set(view.bypassed_nodes);
-  for (const auto& [generation, nodes] : view.generations) {
-    message.generations.push_back(std::make_unique<wire::GenerationGroupT>());
-    message.generations.back()->generation = generation;
-    message.generations.back()->nodes = encode_node_set(nodes);
-  }
+  message.joins = view.joins.to_wire();
   if (!view.root) return message;
   message.root = std::make_unique<wire::RootEntryT>();
   message.root->endpoint = std::make_unique<Endpoint>(view.root->endpoint);
@@ -83,9 +75,7 @@ template <typename Message>
 View decode_view(const Message& message) {
   View view{message.epoch, decode_node_set(message.dead_nodes),
             decode_node_set(message.bypassed_nodes)};
-  for (const auto& group : message.generations) {
-    view.generations[group->generation] = decode_node_set(group->nodes);
-  }
+  view.joins = Joins::from_wire(message.joins.get());
   if (const auto& root = message.root) {
     view.root = std::make_shared<NodeEntry>(
         NodeEntry{*root->endpoint, root->incarnation, root->machine_index});

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "core/admission/root_directory.hpp"
+#include "core/join/join_coordinator.hpp"
 #include "core/node.hpp"
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
@@ -187,6 +188,8 @@ class Daemon {
   void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self) {
     renew_launch_lease();
     launch_lease_timer_.cancel();
+    const std::optional<View> first_view = find_first_view(*table);
+    if (first_view) lease_.revoke_first_lease();
     process_.join_tree(
         table, self,
         {.on_fenced_out =
@@ -198,21 +201,23 @@ class Daemon {
          .on_lease = [this](const membership::Lease& lease) { lease_.renew_lease(lease); },
          .on_exit_deferred = [this](Duration delay) { watchdog_.set_kill_delay(delay); },
          .start_root =
-             [this, table](const wire::CandidacyT& candidacy) {
-               root_host_->start_root(*table, candidacy);
+             [this](const NodeTable& current_table, const wire::CandidacyT& candidacy) {
+               root_host_->start_root(current_table, candidacy);
              }});
     process_.mesh->set_fenced_out_handler(&exit_with_failure);
-    const size_t store_limit_bytes = get_node_store_limit_bytes(*table, self);
+    const uint32_t machine_node_count =
+        table->count_machine_nodes(self, first_view ? first_view->dead_nodes : IndexSet());
+    const size_t store_limit_bytes = get_node_store_limit_bytes(machine_node_count);
     node_.emplace(
         *process_.mesh,
-        Node::Ports{.create_segment = make_segment_factory(store_limit_bytes,
-                                                           table->count_machine_nodes(self) - 1),
-                    .store_limit_bytes = store_limit_bytes,
-                    .backup_transport = process_.bootstrap->get_network().get_backup_transport(),
-                    .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
-                    .wait_for_lease = [this] { lease_.wait_until_valid(process_.scheduler); },
-                    .shutdown = {.on_stopping = [this] { start_stopping(); },
-                                 .on_stopped = [this] { stop_after_output(); }}});
+        Node::Ports{
+            .create_segment = make_segment_factory(store_limit_bytes, machine_node_count - 1),
+            .store_limit_bytes = store_limit_bytes,
+            .backup_transport = process_.bootstrap->get_network().get_backup_transport(),
+            .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
+            .wait_for_lease = [this] { lease_.wait_until_valid(process_.scheduler); },
+            .shutdown = {.on_stopping = [this] { start_stopping(); },
+                         .on_stopped = [this] { stop_after_output(); }}});
     exit_reporter_.emplace(node_->control_tree, process_.bootstrap->get_network(), watchdog_);
     if (table->is_resident()) {
       process_.event_log.flush_events();  // the directory is open before `banyan start` returns
@@ -224,7 +229,7 @@ class Daemon {
     });
     sessions_.emplace(process_.context, *node_);
     rank_host_.emplace(process_.context, node_->job_runner, self);
-    rank_host_->set_machine_node_count(table->count_machine_nodes(self));
+    rank_host_->set_machine_node_count(machine_node_count);
     rank_host_->set_node_environment(std::move(node_environment_));
     rank_host_->set_address_source([this](NodeIndex node) {
       return process_.bootstrap->get_network().select_address(
@@ -233,15 +238,19 @@ class Daemon {
     rank_host_->set_file_broadcaster(file_broadcaster_.emplace(*node_));
     rank_host_->add_front_end(*sessions_);
     rank_host_->add_front_end(
-        mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self),
+        mpi_front_end_.emplace(process_.context, *node_, machine_node_count,
                                process_.bootstrap->get_network().is_loopback_only()));
     rank_host_->add_front_end(
         input_front_end_.emplace(process_.context, node_->job_runner, node_->job_table));
     node_->job_runner.set_rank_host(*rank_host_);
     node_->job_runner.set_capacity_check(&find_descriptor_shortage);
-    node_->job_runner.set_start_handler([this] { shorten_first_lease(); });
+    node_->job_runner.set_start_handler([this, has_joined = first_view.has_value()] {
+      if (has_joined) lease_.wait_until_valid(process_.scheduler);
+      shorten_first_lease();
+    });
     node_->control_tree.announcer.get_dispatcher().add_handler<wire::TreeStarted>(
         [this](const wire::TreeStarted&) { shorten_first_lease(); });
+    if (first_view) process_.mesh->install_view(*first_view);
     process_.scheduler.schedule_task({}, [this] { watchdog_.become_subreapers(); });
   }
 

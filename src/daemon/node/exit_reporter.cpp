@@ -32,7 +32,9 @@ ExitReporter::ExitReporter(ControlTree& tree, net::Network& network, os::Watchdo
     forward_report(*node);
   });
   tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
-    if (!newly_dead_nodes.empty()) update_reports();
+    if (!newly_dead_nodes.empty() || !tree_.mesh.get_view().joins.joining_nodes.empty()) {
+      update_reports();
+    }
     if (!newly_dead_nodes.contains(kRootNode)) return;
     for (const NodeIndex node : exited_nodes_.to_vector()) forward_report(node);
   });

@@ -213,8 +213,8 @@ size_t SharedSegment::collapse_extents(size_t first_index) {
   return count;
 }
 
-size_t get_node_store_limit_bytes(const NodeTable& table, NodeIndex self) {
-  return get_machine_store_limit_bytes() / table.count_machine_nodes(self);
+size_t get_node_store_limit_bytes(uint32_t machine_node_count) {
+  return get_machine_store_limit_bytes() / machine_node_count;
 }
 
 SegmentFactory make_segment_factory(size_t node_limit_bytes, uint32_t other_node_count) {

@@ -56,7 +56,7 @@ class SharedSegment final : public Segment {
 
 // The limit on the sum of the stores of node `self`: an equal part, among the nodes on its machine,
 // of two thirds of get_memory_limit_bytes().
-size_t get_node_store_limit_bytes(const NodeTable& table, NodeIndex self);
+size_t get_node_store_limit_bytes(uint32_t machine_node_count);
 
 // Creates SharedSegments. The default limit is node_limit_bytes, and at most 16 GiB. Every segment
 // is also limited to a quarter of RLIMIT_AS and to RLIMIT_FSIZE. Under an RLIMIT_AS it is mapped

@@ -92,7 +92,9 @@ class RootProcess {
 
   // A candidate for the root of a resident tree. It has no launcher.
   RootProcess(const wire::SuccessorTicketT& ticket, const NodeTable& table)
-      : process_(*ticket.options, TreeProcess::Role::kRoot), is_resident_(true) {
+      : process_(*ticket.options, TreeProcess::Role::kRoot),
+        is_resident_(true),
+        tree_options_(*ticket.options) {
     if (os::FileDescriptor directory(ticket.log_directory_descriptor); directory) {
       process_.event_log.get_directory().set_descriptor(std::move(directory));
     }
@@ -227,6 +229,7 @@ class RootProcess {
   void start_tree(const wire::TreeSpecT& spec, spawn::ForkSockets node_sockets) {
     is_resident_ = spec.options->is_resident;
     tree_options_ = *spec.options;
+    regular_node_count_ = spec.hosts.size() - spec.options->spare_node_count;
     queue_owner_ = {spec.queue_id, spec.queue_generation};
     resumed_records_ = Bytes::copy_from(spec.resumed_records);
     process_.event_log.set_writes_held(is_resident_);
@@ -310,8 +313,9 @@ class RootProcess {
                  }}),
         Shutdown::Callbacks{.on_stopping = [this] { process_.stop_failure_detection(); },
                             .on_stopped = [this] { handle_tree_stopped(); }});
-    process_.bootstrap->get_network().set_exit_report_handler([this, table](uint64_t incarnation) {
-      if (const auto node = table->find_node(incarnation)) root_->jobs.confirm_exit(*node);
+    process_.bootstrap->get_network().set_exit_report_handler([this](uint64_t incarnation) {
+      const auto node = process_.mesh->get_node_table().find_node(incarnation);
+      if (node) root_->jobs.confirm_exit(*node);
     });
     root_->fences.set_confirmation_handler(
         std::bind_front(&MonitorThread::record_confirmation, &process_.monitor));
@@ -375,6 +379,8 @@ class RootProcess {
                                        .queue_id = queue_owner_.queue_id,
                                        .queue_generation = queue_owner_.generation};
     description.slot_counts = list_slot_counts();
+    description.spare_node_count = tree_options_.spare_node_count;
+    description.regular_node_count = regular_node_count_;
     ClientService::save_description(*root_, description);
     ClientService::hold_queue(*root_);
     create_client_service(table.get_entry(kRootNode).incarnation);
@@ -414,6 +420,8 @@ class RootProcess {
             .collect_status = std::bind_front(&RootProcess::collect_status, this),
             .read_event_log = std::bind_front(&RootProcess::read_event_log, this),
             .set_event_hosts = std::bind_front(&EventLogWriter::set_hosts, &process_.event_log),
+            .request_joins = std::bind_front(&MonitorThread::request_joins, &process_.monitor),
+            .tree_options = tree_options_,
             .root_host = asio::ip::host_name(),
             .max_link_count = get_max_client_count(),
             .get_unwritten_events =
@@ -454,7 +462,7 @@ class RootProcess {
   bool has_host_names() const { return is_resident_ ? clients_.has_value() : root_.has_value(); }
 
   const std::string& get_host_name(NodeIndex node) const {
-    return clients_ ? clients_->get_host_name(node) : process_.bootstrap->get_host_name(node);
+    return clients_ ? clients_->get_host_names().at(node) : process_.bootstrap->get_host_name(node);
   }
 
   std::vector<std::string> get_host_names() const {
@@ -473,6 +481,7 @@ class RootProcess {
       status.launcher_pid = is_resident_ ? 0 : ::getppid();
       if (has_host_names()) status.hosts = get_host_names();
       queue_.complete_status(status);
+      if (clients_) clients_->complete_status(status);
       completion(std::move(status));
     };
     if (has_host_names()) {
@@ -524,12 +533,13 @@ class RootProcess {
   std::optional<std::string> launch_failure_;
   JobQueue queue_{process_.scheduler, make_queue_ports()};
   uint32_t job_count_ = 0;
+  uint32_t regular_node_count_ = 0;
   wire::SpawnMethod spawn_method_{};
   bool is_resident_ = false;
   bool has_event_log_ = false;
   std::map<std::string, uint32_t> host_slot_counts_;
-  wire::TreeOptionsT tree_options_;  // only on the first root
-  QueueOwner queue_owner_;           // likewise
+  wire::TreeOptionsT tree_options_;
+  QueueOwner queue_owner_;  // likewise
   Bytes resumed_records_;
   std::optional<QueueWriter> queue_writer_;
   std::optional<HeldResults> held_results_;

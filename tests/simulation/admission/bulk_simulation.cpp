@@ -66,7 +66,7 @@ class BulkSimulation final : public Observer {
                                     entries, /*is_resident=*/true);
     checker_.slot_count = 1;
     for (Daemon& daemon : daemons_) {
-      daemon.join_tree(checker_, table_, SIZE_MAX, [](const auto&) {});
+      daemon.join_tree(checker_, table_, SIZE_MAX, [](const auto&, const auto&) {});
     }
     root_.join_tree(checker_, table_, SIZE_MAX, std::nullopt);
     root_.get_queue().set_nodes_drained(IndexSet({0, kNodeCount}), /*is_drained=*/true);

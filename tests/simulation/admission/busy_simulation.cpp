@@ -70,7 +70,7 @@ class BusySimulation final : public Observer {
     checker_.slot_count = 1;
     checker_.is_order_strict = false;
     for (Daemon& daemon : daemons_) {
-      daemon.join_tree(checker_, table_, SIZE_MAX, [](const auto&) {});
+      daemon.join_tree(checker_, table_, SIZE_MAX, [](const auto&, const auto&) {});
     }
     root_.join_tree(checker_, table_, SIZE_MAX, std::nullopt);
   }

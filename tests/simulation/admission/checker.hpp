@@ -37,6 +37,8 @@ class Checker {
 
   void add_job(const JobScript& script) { jobs_[script.id].script = script; }
   const JobScript& get_script(JobId run_id) { return get_job(run_id).script; }
+  bool is_committed(JobId job_id) { return get_job(job_id).is_committed; }
+  const IndexSet& get_failed_nodes() const { return failed_nodes_; }
   void set_node_failed(NodeIndex node) { failed_nodes_.insert(node); }
 
   bool has_run(JobId job_id) { return !get_job(job_id).runs.empty(); }

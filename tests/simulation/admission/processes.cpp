@@ -19,8 +19,7 @@ std::vector<NodeEntry> list_nodes(const NodeTable& table) {
 }
 
 void Daemon::join_tree(Checker& checker, const std::shared_ptr<const NodeTable>& table,
-                       size_t max_job_count,
-                       std::function<void(const wire::CandidacyT&)> start_root) {
+                       size_t max_job_count, RootStarter start_root) {
   Mesh& mesh = join_mesh(table, {.start_root = std::move(start_root)});
   node_.emplace(mesh, Node::Ports{.create_segment = &test::create_heap_segment,
                                   .get_statistics = [this] { return get_statistics(); },
@@ -30,6 +29,7 @@ void Daemon::join_tree(Checker& checker, const std::shared_ptr<const NodeTable>&
   });
   directory_.emplace(process_.get_transport(kClient), mesh);
   ranks_.emplace(checker, process_, *node_);
+  if (const auto view = find_first_view(*table)) mesh.install_view(*view);
 }
 
 void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeTable>& table,
@@ -56,7 +56,7 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
           .is_output_pending = [this](SubmissionId id) { return clients_->is_output_pending(id); },
           .on_job_requeued = [this] { clients_->stop_tree_if_idle(); },
           .write_queue = make_queue_writer(),
-          .get_host_names = [this] { return clients_->get_description().hosts; }});
+          .get_host_names = [this] { return clients_->get_host_names(); }});
   root_.emplace(join_mesh(table, {}, candidacy),
                 queue_->add_coordinator_ports(
                     {.get_host_name = [](NodeIndex node) { return fmt::format("n{}", node); },
@@ -67,6 +67,13 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
   const auto create_service = [this, max_link_count] {
     clients_.emplace(client_transport_, *root_, *queue_,
                      ClientService::Ports{.set_event_hosts = [](const auto&) {},
+                                          .request_joins =
+                                              [this](const Joins& joins) {
+                                                monitor_loop_.schedule_task({}, [this, joins] {
+                                                  if (RootMembership* root = find_root_membership())
+                                                    root->request_joins(joins);
+                                                });
+                                              },
                                           .max_link_count = max_link_count});
   };
   const auto accept_clients = [this] {
@@ -77,7 +84,10 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
     root_->recover_state(create_service, accept_clients);
     return;
   }
-  const std::vector<std::string> hosts(table->get_node_count());
+  std::vector<std::string> hosts;
+  for (NodeIndex node = 0; node < table->get_node_count(); ++node) {
+    hosts.push_back(fmt::format("n{}", node));
+  }
   store_.resumed_queue.move_to_tree(hosts, context_.get_time().time_since_epoch() / 1ms);
   queue_->import_queue(*root_, std::move(store_.resumed_queue), [=, this, &checker] {
     ClientService::save_description(

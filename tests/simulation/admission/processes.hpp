@@ -9,15 +9,21 @@
 
 namespace banyan::simulation::admission {
 
+std::vector<NodeEntry> list_nodes(const NodeTable& table);
+
 class Daemon final : public TreeProcess {
  public:
+  using RootStarter = decltype(MembershipCallbacks::start_root);
   using TreeProcess::TreeProcess;
 
   // The node refuses a job beyond max_job_count.
   void join_tree(Checker& checker, const std::shared_ptr<const NodeTable>& table,
-                 size_t max_job_count, std::function<void(const wire::CandidacyT&)> start_root);
+                 size_t max_job_count, RootStarter start_root);
   const NodeTable& get_node_table() const { return mesh_->get_node_table(); }
-  bool has_jobs() const { return !node_->job_table.get_jobs().empty(); }
+  bool has_log() const {
+    return node_ && node_->control_tree.records.get_log().get_summary().first_index != 0;
+  }
+  bool has_jobs() const { return node_ && !node_->job_table.get_jobs().empty(); }
 
  private:
   std::optional<Node> node_;

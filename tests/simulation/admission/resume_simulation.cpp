@@ -136,10 +136,11 @@ class Simulation final : public Observer {
                                     entries, /*is_resident=*/true);
     for (size_t index = first_index; index < daemons_.size(); ++index) {
       Daemon& daemon = daemons_[index];
-      daemon.join_tree(checker_, table_, SIZE_MAX, [this, &daemon](const auto& candidacy) {
-        schedule_task(draw_duration(20ms),
-                      [this, &daemon, candidacy] { start_successor(daemon, candidacy); });
-      });
+      daemon.join_tree(
+          checker_, table_, SIZE_MAX, [this, &daemon](const auto&, const auto& candidacy) {
+            schedule_task(draw_duration(20ms),
+                          [this, &daemon, candidacy] { start_successor(daemon, candidacy); });
+          });
     }
     root.join_tree(checker_, table_, SIZE_MAX, std::nullopt);
     tree_start_time_ = context_.get_time();

@@ -1,5 +1,6 @@
 #include "simulation/admission/simulation.hpp"
 
+#include "simulation/admission/join_command.hpp"
 #include "simulation/admission/processes.hpp"
 #include "simulation/admission/resident_simulation.hpp"
 #include "simulation/random.hpp"
@@ -27,15 +28,18 @@ constexpr std::array kTriggerNames{
 
 class Simulation final : public Observer {
  public:
-  Simulation(Context& context, FaultSpacing spacing)
-      : context_(context), spacing_(spacing), random_(context.scenario.seed) {
+  Simulation(Context& context, FaultSpacing spacing, bool has_joins)
+      : context_(context),
+        spacing_(spacing),
+        has_joins_(has_joins),
+        random_(context.scenario.seed) {
     checker_.slot_count = draw_integer(1, 3);
     const uint32_t node_count = context.scenario.node_count;
     if (random_.draw_boolean(25)) checker_.bad_node = random_.draw_integer(node_count);
     if (random_.draw_boolean(25)) max_link_count_ = draw_integer(1, 2);
     checker_.is_order_strict = random_.draw_boolean(75);
     checker_.is_log_blocked = random_.draw_boolean(10);
-    start_tree(checker_.is_order_strict ? SIZE_MAX : 1);
+    start_tree();
     for (uint32_t count = draw_integer(1, 6); count > 0; --count) add_client();
     remaining_fault_count_ = draw_integer(1, 5);
     schedule_task(kResidentStartDelay, [this] { arm_fault(); });
@@ -67,7 +71,7 @@ class Simulation final : public Observer {
     context_.get_scheduler().schedule_task(delay, std::move(task));
   }
 
-  void start_tree(size_t max_job_count) {
+  void start_tree() {
     std::vector<NodeEntry> entries;
     for (NodeIndex node = 0; node < context_.scenario.node_count; ++node) {
       daemons_.emplace_back(context_, hosts_, context_.network.add_process(), node);
@@ -78,26 +82,84 @@ class Simulation final : public Observer {
     table_ =
         std::make_shared<NodeTable>(context_.scenario.radix, root.get_process().get_node_entry(),
                                     entries, /*is_resident=*/true);
-    for (Daemon& daemon : daemons_) {
-      daemon.join_tree(checker_, table_, max_job_count, [this, &daemon](const auto& candidacy) {
-        schedule_task(draw_duration(20ms),
-                      [this, &daemon, candidacy] { start_successor(daemon, candidacy); });
-      });
-    }
+    for (Daemon& daemon : daemons_) start_daemon(daemon, table_);
     host_nodes_[&root] = 0;
     daemons_.front().add_hosted_root(root);
     root.join_tree(checker_, table_, max_link_count_, std::nullopt);
   }
 
-  void start_successor(Daemon& host, const wire::CandidacyT& candidacy) {
+  void start_daemon(Daemon& daemon, const std::shared_ptr<const NodeTable>& table) {
+    daemon.join_tree(checker_, table, checker_.is_order_strict ? SIZE_MAX : 1,
+                     [this, &daemon](const NodeTable& host_table, const auto& candidacy) {
+                       schedule_task(draw_duration(20ms), [=, this, &daemon] {
+                         start_successor(daemon, host_table, candidacy);
+                       });
+                     });
+  }
+
+  // Some commands are killed, and some of their daemons fail before they get the table.
+  void start_join() {
+    const uint32_t count =
+        random_.draw_boolean(15) ? 2 * context_.scenario.node_count : draw_integer(1, 3);
+    context_.trace_event(TraceLevel::kCluster, "a command adds {} node(s)", count);
+    std::vector<test::SimulatedProcess*> processes;
+    std::vector<std::string> hosts;
+    for (uint32_t index = 0; index < count; ++index) {
+      processes.push_back(&context_.network.add_process());
+      hosts.push_back(fmt::format("added{}", processes.back()->get_index()));
+      if (random_.draw_boolean(5)) processes.back()->crash();
+      if (random_.draw_boolean(3)) processes.back()->lose_machine();
+    }
+    JoinCommand& command =
+        commands_.emplace_back(context_, *table_, processes, hosts, checker_.slot_count,
+                               std::bind_front(&Simulation::start_added_daemon, this));
+    if (random_.draw_boolean(15))
+      schedule_task(draw_duration(20ms), [&command] { command.exit_process(); });
+  }
+
+  void add_daemons(const NodeTable& table) {
+    for (NodeIndex node = daemons_.size(); node < table.get_node_count(); ++node) {
+      daemons_.emplace_back(context_, hosts_,
+                            *context_.network.find_process(table.get_entry(node).endpoint), node);
+    }
+  }
+
+  void start_added_daemon(test::SimulatedProcess& process,
+                          const std::shared_ptr<const NodeTable>& table) {
+    add_daemons(*table);
+    const NodeIndex node = table->find_node(process.get_incarnation()).value();
+    if (&daemons_[node].get_process() != &process) {
+      report_violation("join: two daemons have the index {}", node);
+    }
+    if (process.is_alive()) start_daemon(daemons_[node], table);
+  }
+
+  void on_view_installed(NodeIndex /*node*/, const View& view) override {
+    if (!has_joins_ || view.epoch < context_.truth.newest_view.epoch) return;
+    if (view.joins < joins_) report_violation("join: view {:x} reverts a join", view.epoch);
+    const IndexSet promoted_nodes(
+        {joins_.get_voter_end(*table_), view.joins.get_voter_end(*table_)});
+    joins_ = view.joins;
+    for (const NodeIndex node : (promoted_nodes - view.dead_nodes).to_vector()) {
+      if (node >= daemons_.size() || !daemons_[node].has_log()) {
+        report_violation("join: node {} is promoted without the log", node);
+      }
+      healthy_nodes_.insert(node);
+    }
+    const IndexSet lost_nodes = (healthy_nodes_ - checker_.get_failed_nodes()) & view.dead_nodes;
+    if (!lost_nodes.empty()) {
+      report_violation("P4: healthy nodes {} were declared dead", lost_nodes.to_string());
+    }
+  }
+
+  void start_successor(Daemon& host, const NodeTable& table, const wire::CandidacyT& candidacy) {
     if (!host.get_process().is_alive()) return;
     ResidentRoot& root =
         roots_.emplace_back(context_, hosts_, context_.network.add_process(), kRootNode);
     host.add_hosted_root(root);
     host_nodes_[&root] = get_host_node(get_epoch_term(candidacy.view->epoch));
     apply_partitions();
-    root.join_tree(checker_,
-                   host.get_node_table().replace_root(root.get_process().get_node_entry()),
+    root.join_tree(checker_, table.replace_root(root.get_process().get_node_entry()),
                    max_link_count_, candidacy);
   }
 
@@ -155,11 +217,20 @@ class Simulation final : public Observer {
     return context_.get_time() >= stable_time_ && root != nullptr &&
            root->get_term() == context_.truth.newest_view.get_term() &&
            root->get_queue().is_idle() && std::ranges::none_of(daemons_, is_busy) &&
-           std::ranges::none_of(clients_, is_alive);
+           std::ranges::none_of(clients_, is_alive) &&
+           std::ranges::none_of(commands_, &JoinCommand::is_running) &&
+           joins_.joining_nodes.empty();
   }
 
   void arm_fault() {
     if (remaining_fault_count_-- == 0) return;
+    if (has_joins_ && random_.draw_boolean(80)) {
+      fault_timer_.start(draw_duration(random_.draw_boolean(50) ? 20ms : 3000ms), [this] {
+        for (uint32_t count = draw_integer(1, 2); count > 0; --count) start_join();
+        fault_timer_.start(draw_duration(60ms), [this] { inject_fault("AddNodes"); });
+      });
+      return;
+    }
     trigger_name_ = kTriggerNames.at(random_.draw_integer(kTriggerNames.size()));
     skipped_frame_count_ = random_.draw_skewed_integer(20);
     fault_timer_.start(draw_duration(15s), [this] { inject_fault("time"); });
@@ -269,7 +340,7 @@ class Simulation final : public Observer {
   void fail_node() {
     if (++failed_node_count_ > kMaxFailedNodeCount) return;
     NodeIndex node = draw_integer(0, daemons_.size() - 1);
-    while (node > 0 && !daemons_[node].has_jobs()) --node;
+    while (node > 0 && node < context_.scenario.node_count && !daemons_[node].has_jobs()) --node;
     Daemon& daemon = daemons_[node];
     const bool is_cut_off = random_.draw_boolean(50);
     context_.trace_event(TraceLevel::kCluster, "FAULT {} of node {}",
@@ -285,6 +356,7 @@ class Simulation final : public Observer {
 
   Context& context_;
   FaultSpacing spacing_;
+  bool has_joins_;
   Random random_;
   Checker checker_{context_};
   test::SimulatedHosts hosts_{context_.network};
@@ -295,6 +367,10 @@ class Simulation final : public Observer {
   IndexSet cut_off_nodes_;
   TimePoint stable_time_;  // until then, the newest root may have state that is never committed
   std::deque<Client> clients_;
+  std::deque<JoinCommand> commands_;
+  Joins joins_;  // of the newest view
+  IndexSet healthy_nodes_{
+      {0, context_.scenario.node_count}};  // unless the checker has them as failed
   size_t max_link_count_ = SIZE_MAX;
   uint32_t job_count_ = 0;
   uint32_t remaining_fault_count_ = 0;
@@ -306,9 +382,10 @@ class Simulation final : public Observer {
 
 }  // namespace
 
-SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level, FaultSpacing spacing) {
+SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level, FaultSpacing spacing,
+                                bool has_joins) {
   return run_resident_simulation<Simulation>(seed, static_cast<uint32_t>(7 + seed / 2 % 6),
-                                             trace_level, std::nullopt, spacing);
+                                             trace_level, std::nullopt, spacing, has_joins);
 }
 
 }  // namespace banyan::simulation::admission

@@ -9,6 +9,8 @@ namespace banyan::simulation::admission {
 // When a fault follows the previous one.
 enum class FaultSpacing : uint8_t { kAfterRecovery, kDuringRecovery };
 
-SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level, FaultSpacing spacing);
+// With has_joins, nodes are added just before most faults.
+SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level, FaultSpacing spacing,
+                                bool has_joins = false);
 
 }  // namespace banyan::simulation::admission

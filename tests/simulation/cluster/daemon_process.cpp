@@ -53,14 +53,15 @@ class SimulatedDaemon final : public DaemonProcess {
     if (self != self_) report_violation("P1: the daemon of slot {} became node {}", self_, self);
     renew_launch_lease();
     launch_lease_timer_.cancel();
-    Mesh& mesh = join_mesh(
-        table,
-        {.on_lease =
-             [this](const membership::Lease& lease) {
-               lease_.renew_lease(lease);
-               main_loop_.unblock_thread();
-             },
-         .start_root = [this](const wire::CandidacyT& candidacy) { start_root(candidacy); }});
+    Mesh& mesh = join_mesh(table, {.on_lease =
+                                       [this](const membership::Lease& lease) {
+                                         lease_.renew_lease(lease);
+                                         main_loop_.unblock_thread();
+                                       },
+                                   .start_root =
+                                       [this](const NodeTable&, const wire::CandidacyT& candidacy) {
+                                         start_root(candidacy);
+                                       }});
     node_ = std::make_unique<Node>(
         mesh, Node::Ports{.create_segment = &test::create_heap_segment,
                           .backup_transport = &backup_transport_,

@@ -38,6 +38,25 @@ std::vector<uint64_t> get_fields(const NodeEntry& entry) {
   return fields;
 }
 
+TEST(NodeTable, AppendedNodesFollowThoseOfTheLaunch) {
+  for (const uint32_t nodes_per_machine : {1, 3, 50}) {
+    const std::vector<NodeEntry> entries = make_entries(12, nodes_per_machine);
+    const NodeEntry successor = make_entry(8888, 1);
+    const NodeTable table = NodeTable(4, kRootEntry, {entries.begin(), entries.begin() + 4}, true)
+                                .replace_root(successor)
+                                ->append_nodes(std::span(entries).subspan(4, 1))
+                                .append_nodes(std::span(entries).subspan(5));
+    EXPECT_EQ(get_fields(table.get_entry(kRootNode)), get_fields(successor));
+    const NodeTable copy = NodeTable::from_frame(table.get_frame()).value();
+    EXPECT_EQ(copy.get_launch_node_count(), 4);
+    EXPECT_EQ(get_fields(copy.get_entry(kRootNode)), get_fields(kRootEntry));
+    ASSERT_EQ(copy.get_node_count(), entries.size());
+    for (NodeIndex node = 0; node < entries.size(); ++node) {
+      EXPECT_EQ(get_fields(copy.get_entry(node)), get_fields(entries[node]));
+    }
+  }
+}
+
 TEST(NodeTable, EncodingPreservesEveryEntry) {
   for (const uint32_t nodes_per_machine : {1, 3, 50}) {
     std::vector<NodeEntry> entries = make_entries(50, nodes_per_machine);

@@ -59,14 +59,15 @@ TEST(HeartbeatTest, ScatteredDeathsCostOneBitPerNode) {
   EXPECT_LE(get_encoded_size(heartbeat.to_frame()), kMaxNodeCount / 8 + 256);
 }
 
-TEST(HeartbeatTest, ViewCarriesGenerations) {
+TEST(HeartbeatTest, CarriesJoinsAndTheirProposal) {
   Heartbeat heartbeat;
   heartbeat.view.epoch = 1;
-  heartbeat.view.generations = {{1, IndexSet({4, 6})}, {3, IndexSet::from_indexes({9})}};
-  const View view = Heartbeat::from_frame(heartbeat.to_frame(), {}).value().view;
-  EXPECT_EQ(view.get_generation(0), 0);
-  EXPECT_EQ(view.get_generation(5), 1);
-  EXPECT_EQ(view.get_generation(9), 3);
+  heartbeat.view.joins = {.promoted_count = 3, .joining_nodes = {{.incarnation = 7}}};
+  heartbeat.proposed_joins = heartbeat.view.joins.promote_nodes();
+  const Heartbeat copy = Heartbeat::from_frame(heartbeat.to_frame(), {}).value();
+  EXPECT_EQ(copy.view.joins.promoted_count, 3);
+  EXPECT_EQ(copy.view.joins.joining_nodes.at(0).incarnation, 7);
+  EXPECT_EQ(copy.proposed_joins, Joins{.promoted_count = 4});
 }
 
 }  // namespace

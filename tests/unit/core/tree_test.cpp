@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "core/topology/node_table.hpp"
+
 namespace banyan {
 namespace {
 
@@ -41,6 +43,28 @@ TEST(Tree, SpansTheLiveNodesForEveryDeadAndBypassedSet) {
         check_subtree(Tree(node_count, radix, dead_nodes, bypassed_nodes), dead_nodes,
                       bypassed_nodes, kRootNode);
       }
+    }
+  }
+}
+
+TEST(Tree, JoinsMoveNoLinkAndTheTreeSpansTheLiveNodes) {
+  std::mt19937 random(1);
+  for (const uint32_t launch_node_count : {1, 2, 7, 20}) {
+    NodeTable table(/*radix=*/3, {}, std::vector<NodeEntry>(launch_node_count), true);
+    IndexSet dead_nodes;
+    while (table.get_node_count() < 120) {
+      const Tree before(table, dead_nodes);
+      const IndexSet old_nodes = IndexSet({0, table.get_node_count()}) - dead_nodes;
+      table = table.append_nodes(std::vector<NodeEntry>(1 + random() % 4));
+      const Tree after(table, dead_nodes);
+      for (const NodeIndex node : old_nodes.to_vector()) {
+        ASSERT_EQ(before.get_parent(node), after.get_parent(node));
+      }
+      const IndexSet bypassed_nodes =
+          IndexSet::from_indexes({static_cast<NodeIndex>(random() % table.get_node_count())}) -
+          dead_nodes;
+      check_subtree(Tree(table, dead_nodes, bypassed_nodes), dead_nodes, bypassed_nodes, kRootNode);
+      dead_nodes.insert(random() % table.get_node_count());
     }
   }
 }

@@ -15,10 +15,6 @@ namespace {
 
 constexpr size_t kSize = size_t{64} << 20;
 
-NodeTable make_table(uint32_t node_count) {
-  return {2, NodeEntry{}, std::vector<NodeEntry>(node_count)};
-}
-
 void expect_sparse_and_shared(SharedSegment& segment) {
   void* mapping = ::mmap(nullptr, kSize, PROT_READ, MAP_SHARED, segment.get_descriptor(), 0);
   ASSERT_NE(mapping, MAP_FAILED);
@@ -151,8 +147,7 @@ TEST(SharedSegmentTest, PreallocationCoversWholeExpectedExtentsAndPreservesWrite
 
 TEST(SharedSegmentTest, NodesOfOneMachineShareTheDefaultLimit) {
   constexpr uint32_t kNodeCount = 1000;
-  const auto segment =
-      make_segment_factory(get_node_store_limit_bytes(make_table(kNodeCount), 0))(8, 0, 1);
+  const auto segment = make_segment_factory(get_node_store_limit_bytes(kNodeCount))(8, 0, 1);
   const auto memory_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   EXPECT_LT(segment->get_memory().size() * kNodeCount, memory_bytes / 4 * 3);
 }

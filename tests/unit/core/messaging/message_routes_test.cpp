@@ -43,6 +43,25 @@ TEST(MessageRoutes, HopCountsAreAsDocumented) {
   EXPECT_EQ(find_max_hop_count(65, Lane::Bulk), 2);
 }
 
+TEST(MessageRoutes, ReachAddedNodesThroughEarlierOnesAndWithoutACycle) {
+  for (const uint32_t launch_node_count : {1, 10, 20}) {
+    constexpr uint32_t kNodeCount = 60;
+    const Routes routes(launch_node_count, kDefaultRadix, Lane::Express);
+    std::map<Link, std::set<Link>> next_links;
+    for (NodeIndex source = 0; source < kNodeCount; ++source) {
+      for (NodeIndex destination = 0; destination < kNodeCount; ++destination) {
+        std::vector<NodeIndex> route = routes.get_route(source, destination);
+        route.insert(route.begin(), source);
+        ASSERT_LE(std::ranges::max(route), std::max({source, destination, launch_node_count - 1}));
+        for (size_t hop = 2; hop < route.size(); ++hop) {
+          next_links[{route[hop - 2], route[hop - 1]}].insert({route[hop - 1], route[hop]});
+        }
+      }
+    }
+    EXPECT_FALSE(has_cycle(next_links));
+  }
+}
+
 TEST(MessageRoutes, NoNodeRelaysMuchMoreThanTheMean) {
   constexpr uint32_t kNodeCount = 500;
   const Routes routes(kNodeCount, kDefaultRadix, Lane::Express);

@@ -26,7 +26,7 @@ wire::TicketT read_ticket(int descriptor);
 // network, so it lives as long as the process. Destroying it ends the spawns that are in flight.
 class Bootstrap {
  public:
-  // On the root. `sockets` are open only with SpawnMethod::Fork.
+  // On the root, and in `banyan nodes add`. `sockets` are open only with SpawnMethod::Fork.
   Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
             const wire::TreeSpecT& tree_spec, spawn::ForkSockets sockets,
             LaunchCallbacks callbacks);
@@ -49,6 +49,7 @@ class Bootstrap {
   const std::string& get_host_name(NodeIndex node) const;
   // As RootLaunch::translate_map.
   std::optional<std::string> translate_map(std::vector<wire::MapBlock>& map) const;
+  void commit_joined_table(const NodeTable& table);
 
  private:
   LaunchPorts get_ports();

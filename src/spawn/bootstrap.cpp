@@ -1,4 +1,4 @@
-#include "daemon/bootstrap.hpp"
+#include "spawn/bootstrap.hpp"
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -168,6 +168,10 @@ const std::string& Bootstrap::get_host_name(NodeIndex node) const {
 
 std::optional<std::string> Bootstrap::translate_map(std::vector<wire::MapBlock>& map) const {
   return root_launch_->translate_map(map);
+}
+
+void Bootstrap::commit_joined_table(const NodeTable& table) {
+  root_launch_->commit_joined_table(table);
 }
 
 LaunchPorts Bootstrap::get_ports() {

@@ -1,0 +1,107 @@
+// The part of ClientService that describes the nodes, and passes on requests to add some.
+#include "core/admission/client_service.hpp"
+
+namespace banyan {
+
+JoinCoordinator::Ports ClientService::make_join_ports() {
+  return {.request_joins = ports_.request_joins,
+          // A client that learns of a join finds it in the event log.
+          .send_to_client =
+              [this](LinkId link, const Frame& frame) {
+                queue_.get_decision_log().run_after_write(
+                    [this, link, frame] { send_frame(link, frame); });
+              },
+          .on_hosts_named =
+              [this] {
+                ports_.set_event_hosts(get_host_names());
+                queue_.get_recorder().record_nodes();
+              },
+          .on_promoted = std::bind_front(&ClientService::add_promoted_nodes, this)};
+}
+
+void ClientService::add_join_handlers() {
+  requests_.add_handler<wire::TreeOptionsRequest>(
+      [this](LinkId link, const wire::TreeOptionsRequest&) {
+        send_frame(link, make_frame(ports_.tree_options));
+      });
+  requests_.add_handler<wire::AddNodesT>([this](LinkId link, const wire::AddNodesT& request) {
+    if (is_stopping_) {
+      send_frame(link, make_frame(wire::JoinRefusedT{.reason = kStopReason}));
+    } else {
+      joins_.add_request(link, request);
+    }
+  });
+}
+
+std::vector<uint32_t> ClientService::list_slot_counts() const {
+  const std::vector<uint32_t>& counts = joins_.get_hosts().get_slot_counts();
+  return {counts.begin(), counts.begin() + root_.control_tree.mesh.get_voter_end()};
+}
+
+void ClientService::update_pool() {
+  queue_.update_nodes({.slot_counts = list_slot_counts(),
+                       .regular_node_count = description_.regular_node_count,
+                       .spare_node_count = description_.spare_node_count,
+                       .added_hosts = joins_.get_hosts().list_added_hosts()});
+}
+
+Frame ClientService::make_contacts_frame(IndexRange nodes) const {
+  const Mesh& mesh = root_.control_tree.mesh;
+  wire::NodeContactsT contacts;
+  for (const NodeIndex node : (IndexSet(nodes) - mesh.get_view().dead_nodes).to_vector()) {
+    const NodeEntry entry = mesh.get_entry(node);
+    auto& contact = *contacts.nodes.emplace_back(std::make_unique<wire::NodeContactT>());
+    contact.node = node;
+    contact.endpoint = std::make_unique<Endpoint>(entry.endpoint);
+    contact.incarnation = entry.incarnation;
+  }
+  return make_frame(contacts);
+}
+
+void ClientService::add_promoted_nodes(IndexRange nodes) {
+  update_pool();
+  const IndexSet live_nodes = IndexSet(nodes) - root_.control_tree.mesh.get_view().dead_nodes;
+  if (live_nodes.empty()) return;
+  queue_.get_decision_log().log_event(
+      {.type = "node_added", .message = "banyan nodes add", .nodes = live_nodes});
+  const Frame frame = make_contacts_frame(nodes);
+  for (const auto& [link, client] : clients_) {
+    if (client.knows_stable_protocol) send_frame(link, frame);
+  }
+}
+
+// Clients place jobs by it, so it omits the nodes that are still joining.
+const Frame& ClientService::get_description_frame() {
+  const Mesh& mesh = root_.control_tree.mesh;
+  const View& view = mesh.get_view();
+  // Encoding the hosts of a large tree takes longer than the rest of a short job.
+  if (description_frame_ && description_epoch_ == view.epoch &&
+      IndexSet::from_wire(description_.drained_nodes) == queue_.get_drained_nodes()) {
+    return *description_frame_;
+  }
+  const IndexSet nodes({0, mesh.get_voter_end()});
+  description_.term = view.get_term();
+  description_.hosts.assign(get_host_names().begin(), get_host_names().begin() + nodes.size());
+  description_.slot_counts = list_slot_counts();
+  description_.dead_nodes = (view.dead_nodes & nodes).to_wire();
+  description_.drained_nodes = queue_.get_drained_nodes().to_wire();
+  description_.replaced_nodes = (joins_.get_hosts().find_replaced_nodes() & nodes).to_wire();
+  description_.reserve_nodes = queue_.get_reserve_nodes().to_wire();
+  const IndexRange added_nodes{mesh.get_node_table().get_launch_node_count(), nodes.size()};
+  description_.has_added_nodes = added_nodes.size() != 0;
+  description_epoch_ = view.epoch;
+  return description_frame_.emplace(make_frame(
+      description_,
+      description_.has_added_nodes ? encode_frame(make_contacts_frame(added_nodes)) : Bytes()));
+}
+
+void ClientService::complete_status(wire::TreeStatusT& status) const {
+  const Mesh& mesh = root_.control_tree.mesh;
+  status.joining_nodes =
+      (mesh.get_all_nodes() - IndexSet({0, mesh.get_voter_end()}) - mesh.get_view().dead_nodes)
+          .to_wire();
+  status.replaced_nodes = joins_.get_hosts().find_replaced_nodes().to_wire();
+  status.reserve_nodes = queue_.get_reserve_nodes().to_wire();
+}
+
+}  // namespace banyan

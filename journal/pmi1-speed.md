@@ -37,7 +37,7 @@ a bare socket's. No fence streams at 4 nodes, so the gain is that of `vallen_max
 
 Wrong guess: the server loop had much to give. A get already takes 1.08 context switches, because ranks have `SCHED_BATCH`.
 In a profile the daemon has 40% of the samples: `recvmsg` 14%, half of it the wake-up of the rank, `send` 8%, unpacking 4%,
-`epoll_wait` 4% and Asio's `epoll_ctl` 2%. A second `epoll` set would save only the last, and was not built.
+`epoll_wait` 4% and Asio's `epoll_ctl` 2%. A second `epoll` set would save only the last, and was not built; see the last section.
 
 ## Keys without an owner
 
@@ -88,3 +88,34 @@ Against a mock server, MPICH 5.0.2 and Intel MPI with `libpmi` accepted the mapp
 
 A long cyclic placement keeps its one round and `I_MPI_NODEMAP_ALGORITHM`, because an Intel MPI that cannot open `libpmi` would
 misread that round.
+
+## Gets with 256 ranks per core
+
+`table` took 54.6 s at 2,000 x 64, against 19.2 s through libpmi. Each VM serves 8 x 128,000 gets on two cores.
+
+**The limit.** A bare server and a client that do nothing but the four system calls need 9 to 10 us per get of 2.7 KB with 4 clients on a core, and 10 to 13 us with 256
+(18 us while the machine is loaded). A third of that is the context switch and the wake-up. The real client adds about 3 us. That is 7 s per VM, if it is as fast as this machine.
+
+Seconds for the 261,632 gets of 8 x 64 `all` on two CPUs, which have a VM's density. The loaded machine has a load average of 200 to 400, so the shared cache is cold, as on the VMs.
+
+| Variant | Loaded | Switches per get | Idle |
+|---|---|---|---|
+| 6355b8a3 | 5.1, 5.8, 5.3 | 1.1 | 3.65, 3.09, 3.35 |
+| 4 readers at a time, woken through `epoll` | 3.7, 3.8, 3.7, 3.7 | 1.7 | |
+| The same with 8, 2 and 1 readers | 3.2; 3.2; 3.5, in a minute in which 4 took 3.4 | 1.5; 1.8; 2.0 | |
+| 4 readers, always polled after `sched_yield` | 3.0, 3.2, 3.3, 3.9 | 1.3 | |
+| **Polled only while gets are fast, and unpacked with AVX2** | 3.0, 2.9, 2.9 | 1.3 | 2.93, 2.80, 2.40 |
+| libpmi, before and after AVX2 | 0.48; 0.36 | | 0.40; 0.28 |
+
+That is 1.8 times as fast under load, but only 1.2 times on the idle machine. What remains is the kernel with 68% of the job's samples, the client with 16% and the daemon with 13%,
+of which no function has 2%. Only a response before its request would save the switch, and a wrong prediction could not be withdrawn, since a response names no key.
+
+- The scheduler is off up to 32 ranks per CPU. There it gained nothing, and with ranks that spin after their gets, as MPICH 4.0's do, 4 x 16 took 0.79 and 0.94 s instead of 0.59 and 0.57.
+  Such ranks took 1.06 and 1.16 s against 1.11 and 1.16 at 8 x 16.
+- A client without a working set is 18% slower at 1 x 128; the real one is as fast as before there, and 20% faster at 1 x 256.
+- The first stall rule made all waiting ranks active. Their gets then looked fast, and slow ranks alternated between both states. Now a stall restarts every rank's series.
+- A rank that sleeps for up to 2.5 ms between its gets does not look stalled, and holds one of the four turns.
+- Wrong guess: that each switch reprograms the slice timer. Slices of 20 and 100 ms changed the bare server by less than 5%, and so did `SO_PASSCRED`.
+
+An earlier, lost implementation of the same design measured 256 x 64 on 32 VMs: `table`'s gets took 5.0 s before, 4.0 s with the scheduler and 3.3 s with polling; 39 s in all at 2,000 x 64.
+It also found that binding each node to a core and `SCHED_BATCH` for the daemon gain nothing, and that a sleep of 200 us between batches costs 45%.

@@ -30,8 +30,9 @@ unsigned find_index(hwloc_topology_t topology, hwloc_obj_t thread, hwloc_obj_typ
 }  // namespace
 
 int main(int argument_count, char** arguments) {
-  if (argument_count == 2 && std::string_view(arguments[1]) == "--gpus")
+  if (argument_count == 2 && std::string_view(arguments[1]) == "--gpus") {
     return banyan::print_gpus();
+  }
   if (argument_count == 2) return banyan::export_complete_topology(arguments[1]);
   if (argument_count >= 3) {
     return banyan::export_topology(arguments[1], arguments[2],

@@ -204,6 +204,7 @@ std::vector<const GpuAssignment::BoundRank*> GpuAssignment::list_visible_ranks(
     const BoundRank& rank) const {
   if (!programs_[rank.program_index].binding.shows_job_gpus) return {&rank};
   std::vector<const BoundRank*> ranks;
+  ranks.reserve(ranks_.size());
   for (const auto& [number, bound] : ranks_) ranks.push_back(&bound);
   return ranks;
 }

@@ -42,8 +42,9 @@ GpuList discover_gpu_list() {
       // hwloc's UUIDs of AMD GPUs are not always those of ROCm.
       const bool uses_uuid = name.starts_with("CUDA_") && !device.uuid.empty();
       list.gpus.push_back(uses_uuid ? device.uuid : std::to_string(device.index));
-      if (name.starts_with("CUDA_") && !uses_uuid)
+      if (name.starts_with("CUDA_") && !uses_uuid) {
         list.order_variable = "CUDA_DEVICE_ORDER=PCI_BUS_ID";
+      }
       if (name.starts_with("ZE_")) list.order_variable = "ZE_FLAT_DEVICE_HIERARCHY=COMPOSITE";
     }
     if (!list.gpus.empty()) return list;

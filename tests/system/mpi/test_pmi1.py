@@ -82,7 +82,7 @@ GET_TOPOLOGY_FILE = """
     call() { echo "cmd=$1" >&$PMI_FD; read -u $PMI_FD; }
     call "init pmi_version=1"; call get_my_kvsname
     call "get kvsname=${REPLY##*=} key=PMI_hwloc_xmlfile"; result=${REPLY##*=}
-    if [[ -f $result ]]; then echo $result $(grep -c 'type="Package"' $result); else echo $result; fi
+    echo $result $(grep -sc 'type="Package"' $result)
     call finalize
 """
 

@@ -1,0 +1,39 @@
+# GPUs and ML frameworks
+
+## Problem
+
+`--gpu-bind` shared GPUs, with a warning, when too few were free, so an ensemble on a resident tree overloaded them. JAX needed an address and a port by hand, which members of one node could not share.
+
+## Admission
+
+Which GPUs a job may use depends on its variables, on each node's login or Slurm step, and on other launches. Only the node knows all three.
+
+| Design | Result |
+|---|---|
+| An inventory in the node table | Not built. Every launch would pay for the discovery, and it is wrong for a job with its own list |
+| The node waits while it prepares the job | Not built. The launch timeout expires, and the job cannot move to a free node |
+| The node refuses, and the root retries after any job's end | Not built. With 64 slots and 4 GPUs, each end would start 60 runs that are refused |
+| The same, but a node that has refused prepares one such run at a time, and limits apply per class of jobs | Chosen. At most about one refusal per job, and a large job is not overtaken |
+
+The root keeps nothing in its log: a new one learns the limits again. 72 random launches by 6 clients, of 7 shapes on 4 GPUs, made 117 jobs and 58 refusals on one node. On three nodes of one machine,
+with a failover, they made 132 jobs and 151 refusals. No GPU had two users. A tree whose N nodes all lack GPUs refuses a job N times before it fails.
+
+A node's reservation may belong to another launch, whose end the root does not see, so such limits expire after 0.25 to 8 s. Failing at once would have broken trees with several nodes on one machine.
+A second reservation names the holder's job, so that a job never waits for its own other nodes or for its parent.
+
+Bound CPUs use the same refusal, but only for the node's own jobs: for anything else the ranks still run unbound.
+
+## Discovery
+
+The PCI bus also shows the GPUs that a cgroup withholds, so its indexes need not be CUDA's. NVIDIA's GPUs therefore come from NVML, as UUIDs. hwloc's `AMDUUID` has two formats, depending
+on its backend, so AMD's are given as indexes. CPUs are chosen before GPUs; choosing them near the free GPUs is not built.
+
+## Frameworks
+
+A random port from the launcher can be in use, and is equal for a retry. So rank 0's node binds one, and the port travels in the existing vote and start announcement, without another round trip.
+The socket stays bound but does not listen. With `SO_REUSEADDR`, PyTorch's and gRPC's servers can listen there, while the kernel gives the port to nobody else.
+
+JAX reads its rank and size only through a cluster type. Slurm's variables would make other libraries believe in a Slurm job. Open MPI's type needs one more variable, which
+Open MPI 4.1 and 5.0 tolerate under banyan.
+
+PyTorch programs call `set_device(LOCAL_RANK)`, which fails if a rank sees one GPU. `LOCAL_RANK=0` would break those that let local rank 0 prepare data, so ranks see all of the job's GPUs on their node.

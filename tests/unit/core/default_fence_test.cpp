@@ -194,6 +194,24 @@ TEST_F(DemandSampleTest, OneHeavyReaderOnEveryNodeMakesAllPullTheTable) {
   EXPECT_LT(miss_count_, kFreeMissCount * readers.size());
 }
 
+// The parameter is the number of reads per rank.
+class PausedNodesTest : public DemandSampleTest, public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(PausedNodesTest, DelayOtherNodesByLessThanASecond) {
+  start_scattered_reads(all_ranks_, GetParam());
+  const Duration baseline = wait_for_reads(GetParam() * all_ranks_.size());
+  SetUp();
+  IndexSet readers = all_ranks_;
+  for (NodeIndex node = 1; node < kLargeNodeCount; node += 19) {
+    cluster_->pause_node(node, 3s);
+    readers = readers - IndexSet({node * kRanksPerNode, (node + 1) * kRanksPerNode});
+  }
+  start_scattered_reads(readers, GetParam());
+  EXPECT_LT(wait_for_reads(GetParam() * readers.size()), baseline + 1s);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReadCounts, PausedNodesTest, testing::Values(25, 200));
+
 TEST_F(DemandSampleTest, HoldEndsWithoutAnEstimate) {
   start_scattered_reads(all_ranks_, 25);
   // The hold has begun once only the sampled readers miss.

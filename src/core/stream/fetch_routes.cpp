@@ -20,19 +20,25 @@ uint32_t select_radix(uint32_t value_count) {
 
 }  // namespace
 
-FetchRoutes::FetchRoutes(const IndexSet& gateways, NodeIndex self, uint32_t max_distance)
+FetchRoutes::FetchRoutes(std::vector<NodeGroup> groups, NodeIndex self, uint32_t max_distance)
     : self_(self),
-      gateways_(gateways.to_vector()),
+      groups_(std::move(groups)),
       own_group_(get_group(self)),
       max_distance_(max_distance),
       radix_(select_radix(2 * max_distance_)) {}
 
 int64_t FetchRoutes::get_group(NodeIndex node) const {
-  return std::ranges::upper_bound(gateways_, node) - gateways_.begin() - 1;
+  return std::ranges::upper_bound(groups_, node, {}, &NodeGroup::first_node) - groups_.begin() - 1;
+}
+
+IndexRange FetchRoutes::find_group_range(NodeIndex node) const {
+  const int64_t group = get_group(node);
+  return {groups_[group].first_node,
+          group + 1 < std::ssize(groups_) ? groups_[group + 1].first_node : kMaxNodeCount};
 }
 
 int64_t FetchRoutes::get_signed_distance(NodeIndex target) const {
-  const int64_t group_count = std::ssize(gateways_);
+  const int64_t group_count = std::ssize(groups_);
   const int64_t distance = (get_group(target) - own_group_ + group_count) % group_count;
   return 2 * distance <= group_count ? distance : distance - group_count;
 }
@@ -42,7 +48,8 @@ uint32_t FetchRoutes::get_distance(NodeIndex target) const {
 }
 
 NodeIndex FetchRoutes::get_gateway(int64_t signed_distance) const {
-  return gateways_[(own_group_ + std::ssize(gateways_) + signed_distance) % std::ssize(gateways_)];
+  return groups_[(own_group_ + std::ssize(groups_) + signed_distance) % std::ssize(groups_)]
+      .gateway;
 }
 
 NodeIndex FetchRoutes::select_next_hop(NodeIndex target,

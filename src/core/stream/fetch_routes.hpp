@@ -14,11 +14,16 @@
 
 namespace banyan {
 
+// The nodes from first_node up to the next group's.
+struct NodeGroup {
+  NodeIndex first_node;
+  NodeIndex gateway;
+};
+
 class FetchRoutes {
  public:
-  // A node belongs to the last gateway that does not follow it. The nearest holder is at most
-  // max_distance gateways away.
-  FetchRoutes(const IndexSet& gateways, NodeIndex self, uint32_t max_distance);
+  // `groups` is ascending. The nearest holder is at most max_distance groups away.
+  FetchRoutes(std::vector<NodeGroup> groups, NodeIndex self, uint32_t max_distance);
 
   // In groups. Every hop between two gateways reduces it, so requests for the nearest holder never
   // form a cycle.
@@ -29,7 +34,9 @@ class FetchRoutes {
                             const std::function<bool(NodeIndex)>& is_avoided) const;
   // The most hops between gateways of a route that passes this node: 1 unless it is a gateway.
   uint32_t count_hops() const;
-  NodeIndex find_gateway(NodeIndex node) const { return gateways_[get_group(node)]; }
+  NodeIndex find_gateway(NodeIndex node) const { return groups_[get_group(node)].gateway; }
+  // The range that has the members of the group of `node`, and no other participant.
+  IndexRange find_group_range(NodeIndex node) const;
   // The adjacent gateways of a gateway, or the gateway of any other node. Without deaths and moved
   // holders, requests use only these links.
   IndexSet get_neighbours() const;
@@ -40,7 +47,7 @@ class FetchRoutes {
   NodeIndex get_gateway(int64_t signed_distance) const;
 
   NodeIndex self_;
-  std::vector<NodeIndex> gateways_;  // by group, ascending
+  std::vector<NodeGroup> groups_;
   int64_t own_group_;
   uint32_t max_distance_;
   uint32_t radix_;

@@ -1,6 +1,7 @@
 #include "core/stream/stream_layout.hpp"
 
 #include <algorithm>
+#include <random>
 
 namespace banyan {
 namespace {
@@ -11,7 +12,8 @@ constexpr uint32_t kMaxGroupNodeCount = 64;
 // Groups of several nodes leave so many gateways that each holds about a quarter of the table.
 constexpr uint32_t kMinGatewayCount = 4 * kHolderCount;
 
-IndexSet select_gateways(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node) {
+// Returns the first node of each group.
+IndexSet split_into_groups(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node) {
   const uint32_t max_group_size = std::min(
       {kMaxGroupRankCount / ranks_per_node, kMaxGroupNodeCount, nodes.size() / kMinGatewayCount});
   if (max_group_size <= 1) return nodes;
@@ -28,15 +30,41 @@ IndexSet select_gateways(const NodeTable& table, const IndexSet& nodes, uint32_t
     if (is_isolated(index)) ++isolated_count;
   }
   if (2 * isolated_count > members.size()) return nodes;
-  IndexSet gateways = IndexSet::from_indexes({members.front()});
-  for (size_t gateway = 0, index = 1; index < members.size(); ++index) {
-    const size_t group_size = index - gateway;
-    if (group_size < max_group_size && machines[index] == machines[gateway]) continue;
+  IndexSet first_nodes = IndexSet::from_indexes({members.front()});
+  for (size_t first = 0, index = 1; index < members.size(); ++index) {
+    const size_t group_size = index - first;
+    if (group_size < max_group_size && machines[index] == machines[first]) continue;
     // Spares replace scattered nodes. As gateways, they would overload their few machines.
     if (group_size < 2 * size_t{max_group_size} && is_isolated(index)) continue;
-    gateway = index;
-    gateways.insert(members[index]);
+    first = index;
+    first_nodes.insert(members[index]);
   }
+  return first_nodes;
+}
+
+// A gateway has a pseudorandom position. At a fixed one, the loss of every fourth node could take
+// all gateways and so all copies.
+std::vector<NodeGroup> select_groups(const NodeTable& table, const IndexSet& nodes,
+                                     uint32_t ranks_per_node) {
+  const IndexSet first_nodes = split_into_groups(table, nodes, ranks_per_node);
+  std::vector<NodeGroup> groups;
+  std::minstd_rand random;
+  uint32_t candidate_count = 0;
+  for (const NodeIndex node : nodes.to_vector()) {
+    if (first_nodes.contains(node)) {
+      groups.push_back({.first_node = node, .gateway = node});
+      candidate_count = 1;
+    } else if (table.get_machine_index(node) == table.get_machine_index(groups.back().first_node) &&
+               random() % ++candidate_count == 0) {
+      groups.back().gateway = node;
+    }
+  }
+  return groups;
+}
+
+IndexSet collect_gateways(const std::vector<NodeGroup>& groups) {
+  IndexSet gateways;
+  for (const NodeGroup& group : groups) gateways.insert(group.gateway);
   return gateways;
 }
 
@@ -46,16 +74,16 @@ StreamLayout::StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32
                            NodeIndex self)
     : nodes(nodes),
       ranks_per_node(ranks_per_node),
-      gateways(select_gateways(table, nodes, ranks_per_node)),
+      groups(select_groups(table, nodes, ranks_per_node)),
+      gateways(collect_gateways(groups)),
       ring(table, gateways),
-      routes(gateways, self, ring.get_max_holder_distance()) {
+      routes(groups, self, ring.get_max_holder_distance()) {
   if (!gateways.contains(self)) {
     copy_peers.insert(routes.find_gateway(self));
     return;
   }
   const auto list_group = [&](NodeIndex gateway) {
-    const NodeIndex end = gateways.find_next(gateway + 1).value_or(table.get_node_count());
-    return (nodes & IndexSet({gateway, end})).to_vector();
+    return (nodes & IndexSet(routes.find_group_range(gateway))).to_vector();
   };
   for (const NodeIndex owner : list_group(self)) {
     group.insert(owner);

@@ -1,6 +1,6 @@
 // What one node derives from a stream's participating nodes alone, and so before the fence.
 //
-// Consecutive nodes of one machine form a group, whose first node is its gateway. Only gateways
+// Consecutive nodes of one machine form a group, one of which is its gateway. Only gateways
 // have links to other machines, and only they hold copies, so the first node that a request meets
 // on the holder's machine answers it. With one node per machine, every node is a gateway. A single
 // node between such groups, as a spare is, joins the preceding one.
@@ -28,6 +28,7 @@ struct StreamLayout {
 
   IndexSet nodes;
   uint32_t ranks_per_node;
+  std::vector<NodeGroup> groups;
   IndexSet gateways;
   HolderRing ring;  // of the gateways
   FetchRoutes routes;

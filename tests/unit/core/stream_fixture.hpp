@@ -110,6 +110,12 @@ class StreamTest : public testing::Test {
     return miss_count;
   }
 
+  NodeIndex find_gateway(NodeIndex node, uint32_t ranks_per_node = 1) {
+    const Mesh& mesh = cluster_->get_mesh(node);
+    return StreamLayout(mesh.get_node_table(), mesh.get_all_nodes(), ranks_per_node, node)
+        .routes.find_gateway(node);
+  }
+
   IndexSet select_up_to_date_readers(Rank owner) {
     IndexSet readers;
     for (const Rank reader : all_ranks_.to_vector()) {

@@ -34,9 +34,23 @@ TEST(StreamLayoutTest, PossibleOwnersIncludeEveryOwnerOfAHolder) {
 
 TEST(StreamLayoutTest, LargeJobExaminesOnlyTheOwnersOfItsCopies) {
   const NodeTable table = make_table(16'000, 16, /*is_round_robin=*/false);
-  const StreamLayout layout(table, IndexSet({0, 16'000}), /*ranks_per_node=*/64, /*self=*/7'776);
-  EXPECT_EQ(layout.ring.list_possible_owners(7'776).size(), kHolderCount);
+  const IndexSet nodes({0, 16'000});
+  const NodeIndex gateway = StreamLayout(table, nodes, 64, /*self=*/0).routes.find_gateway(7'777);
+  const StreamLayout layout(table, nodes, /*ranks_per_node=*/64, gateway);
+  EXPECT_EQ(layout.ring.list_possible_owners(gateway).size(), kHolderCount);
   EXPECT_EQ(layout.copies.size(), 8 * kHolderCount - 1);
+}
+
+TEST(StreamLayoutTest, LossOfEveryFourthNodeLeavesHoldersOfEveryValue) {
+  for (const uint32_t node_count : {256, 512, 2000, 16'000}) {
+    const NodeTable table = make_table(node_count, 8, /*is_round_robin=*/false);
+    const StreamLayout layout(table, IndexSet({0, node_count}), /*ranks_per_node=*/64, /*self=*/0);
+    for (NodeIndex owner = 0; owner < node_count; owner += 4) {
+      IndexSet residues;
+      for (const NodeIndex holder : layout.select_holders(owner)) residues.insert(holder % 4);
+      ASSERT_GT(residues.size(), 1U) << node_count << " nodes, owner " << owner;
+    }
+  }
 }
 
 TEST(StreamLayoutTest, ScatteredSparesAreNoGateways) {
@@ -94,9 +108,10 @@ TEST(StreamLayoutTest, RequestsTakeFewHopsOverTheOpenedLinks) {
     const IndexSet nodes({0, test_case.node_count});
     const StreamLayout layout(table, nodes, /*ranks_per_node=*/1, /*self=*/0);
     const auto make_routes = [&](NodeIndex node) {
-      return FetchRoutes(layout.gateways, node, layout.ring.get_max_holder_distance());
+      return FetchRoutes(layout.groups, node, layout.ring.get_max_holder_distance());
     };
-    EXPECT_LE(make_routes(0).get_neighbours().size(), 2 * test_case.max_successor_count);
+    EXPECT_LE(make_routes(layout.routes.find_gateway(0)).get_neighbours().size(),
+              2 * test_case.max_successor_count);
     const std::vector<NodeIndex> holders = layout.select_holders(5);
     for (NodeIndex reader = 0; reader < nodes.size(); reader += 1 + nodes.size() / 256) {
       uint32_t remote_hop_count = 0;

@@ -279,19 +279,21 @@ TEST_F(StreamTest, PopularRankIsSentOncePerLink) {
 TEST_F(StreamTest, RelayStoresOnlyTheRecordsThatAreRequestedAgain) {
   nodes_per_machine_ = 4;
   run_wireup(1, 0, 256);
-  constexpr Rank kOwner = 20;
-  ASSERT_TRUE(cluster_->get_reader(0).is_stale(kOwner));
-  expect_reads(IndexSet({1, 2}), IndexSet({kOwner, kOwner + 1}));
-  EXPECT_FALSE(cluster_->get_reader(0).is_stale(kOwner)) << "a reply in several pieces";
+  const IndexSet owners({20, 21});
+  const Rank gateway = find_gateway(0);
+  const IndexSet first_reader = IndexSet::from_indexes({(gateway + 1) % 4});
+  ASSERT_TRUE(cluster_->get_reader(gateway).is_stale(20));
+  expect_reads(first_reader, owners);
+  EXPECT_FALSE(cluster_->get_reader(gateway).is_stale(20)) << "a reply in several pieces";
 
-  start_cluster(4, 0, 256);
+  start_cluster(1, 0, 256);
   for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 100, "first");
   for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 100);
   run_fence(all_ranks_);
-  expect_reads(IndexSet({4, 5}), IndexSet({kOwner, kOwner + 1}), "first");
-  EXPECT_TRUE(cluster_->get_reader(0).is_stale(kOwner));
-  expect_reads(IndexSet({8, 9}), IndexSet({kOwner, kOwner + 1}));
-  EXPECT_FALSE(cluster_->get_reader(0).is_stale(kOwner));
+  expect_reads(first_reader, owners, "first");
+  EXPECT_TRUE(cluster_->get_reader(gateway).is_stale(20));
+  expect_reads(IndexSet::from_indexes({(gateway + 2) % 4}), owners);
+  EXPECT_FALSE(cluster_->get_reader(gateway).is_stale(20));
 }
 
 TEST_F(StreamTest, ConcurrentMissesShareFramesAndASingleReaderWaitsForNoBatch) {
@@ -352,10 +354,11 @@ TEST_F(StreamTest, NodeDoesNotBypassAGatewayThatWaitsForAHolder) {
   for (const NodeIndex node : select_up_to_date_readers(kOwner).to_vector()) {
     cluster_->pause_node(node, 600ms);
   }
-  const uint64_t earlier_bytes = cluster_->get_sent_traffic(1).remote_byte_count;
-  start_read(1, kOwner);
+  const NodeIndex reader = (find_gateway(0) + 1) % 4;
+  const uint64_t earlier_bytes = cluster_->get_sent_traffic(reader).remote_byte_count;
+  start_read(reader, kOwner);
   EXPECT_EQ(collect_success_count(650ms), 1U);
-  EXPECT_EQ(cluster_->get_sent_traffic(1).remote_byte_count, earlier_bytes);
+  EXPECT_EQ(cluster_->get_sent_traffic(reader).remote_byte_count, earlier_bytes);
 }
 
 TEST_F(StreamTest, OneBusyReaderRarelyWaits) {
@@ -369,7 +372,7 @@ TEST_F(StreamTest, ReadAheadPassesThroughGateways) {
   nodes_per_machine_ = 2;
   run_wireup(32, 0, 2 * kNodeCount);
   const TimePoint start_time = cluster_->get_scheduler().get_time();
-  EXPECT_LT(count_sequential_misses(32), all_ranks_.size() / 32);
+  EXPECT_LT(count_sequential_misses(32 * (1 - find_gateway(0, 32))), all_ranks_.size() / 32);
   EXPECT_LT(cluster_->get_scheduler().get_time() - start_time, 900ms);
 }
 
@@ -484,7 +487,7 @@ TEST_F(StreamTest, GetsAvoidSilentNodesWithinASecond) {
 TEST_F(StreamTest, ScanAvoidsSilentNodes) {
   nodes_per_machine_ = 2;
   run_wireup(16, 0, 256);
-  for (const NodeIndex node : {2, 3, 5}) cluster_->silence_node(node);
+  for (const NodeIndex node : {2U, 3U, find_gateway(4, 16) ^ 1}) cluster_->silence_node(node);
   Rank owner = 0;
   start_dependent_reads(16, all_ranks_.size(), [&] { return owner++; });
   EXPECT_EQ(collect_success_count(2s), all_ranks_.size());
@@ -550,7 +553,9 @@ TEST_F(StreamTest, FetchIsReroutedWhenGatewaysDie) {
   for (const Rank owner : {0, 1, 2}) put_value(owner, 12'000);
   run_fence(all_ranks_);
   IndexSet failed_nodes;
-  for (NodeIndex node = 0; node < all_ranks_.size(); node += 14) failed_nodes.insert(node);
+  for (NodeIndex node = 0; node < all_ranks_.size(); node += 14) {
+    failed_nodes.insert(find_gateway(node));
+  }
   for (const NodeIndex node : failed_nodes.to_vector()) cluster_->silence_node(node);
   for (const Rank reader : (all_ranks_ - failed_nodes).to_vector()) {
     for (const Rank owner : {0, 1, 2}) start_read(reader, owner);

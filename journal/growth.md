@@ -9,16 +9,19 @@ Only the node table may make a node's costs grow in proportion to the job. From 
 
 | Cost | 2,000 nodes | 16,000 nodes | Now |
 |---|---|---|---|
-| Host names in the job's spec, computed | 20 KB | 160 KB | One entry per run of consecutive names. A cold `true` on 2,000 local nodes sends 58 MB of payload, 77 MB with headers |
+| Host names in the job's spec, computed | 20 KB | 160 KB | One entry per run of consecutive names |
 | Most bytes that a node sends without the table: host names in its first child's assignment | 136 KB | 301 KB | Likewise; 90 and 112 KB, with fewer reads too |
 | `HolderRing`'s arrays over all nodes, computed | 24 KB | 192 KB | 4 bytes per gateway |
 | Heap in the simulator, mean, the simulator's own included | 196 KB | 439 KB | 168 and 311 KB with the smaller ring |
 | `block_ranges` of a streamed table that may fit the store | 10 KB sent | 81 KB sent | See below |
 | Links, mean, with one node per machine | 36 | 44 | |
 
+A cold `true` on 2,000 local nodes of a loaded machine sent 78, 74 and 78 MB on loopback, and 6355b8a3, alternating with it, 131, 138 and 134 MB. That includes the fewer links of
+streams and the handshake below. The payload is 57 to 60 MB.
+
 What still grows:
 
-- **The node table** has 10 bytes per node, and 38 with one node per machine. It is 40 of the 58 MB above, so the goal of 40 MB with headers is missed. Eight of the ten bytes are
+- **The node table** has 10 bytes per node, and 38 with one node per machine. It is 40 MB of that payload, so the goal of 40 MB with headers is missed. Eight of the ten bytes are
   the random incarnation. Deriving it from the slot would give two daemons of one slot the same identity, in callbacks, links and exit reports. That saves a daemon about 0.2 ms
   at 16,000 nodes, and was not tried.
 - **A stream's list of gateways**, twice 4 bytes each.

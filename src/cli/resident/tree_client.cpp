@@ -20,10 +20,10 @@ TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search
     : TreeClient(tree_path, read_tree_file(tree_path), /*dead_nodes=*/{}, search_timeout,
                  is_long_lived, std::move(check_interruption), release) {}
 
-TreeClient::TreeClient(const std::string& tree_path, TreeFile tree, const IndexSet& dead_nodes,
+TreeClient::TreeClient(std::string tree_path, TreeFile tree, const IndexSet& dead_nodes,
                        std::chrono::seconds search_timeout, bool is_long_lived,
                        std::function<void()> check_interruption, TreeRelease release)
-    : tree_path_(tree_path),
+    : tree_path_(std::move(tree_path)),
       search_timeout_(search_timeout),
       check_interruption_(std::move(check_interruption)),
       tree_(std::move(tree)),

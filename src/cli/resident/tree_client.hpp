@@ -54,7 +54,7 @@ class TreeClient {
                       TreeRelease release = TreeRelease::kSame);
   // For a file that is already read, and may be gone. The tree counts as ended without a refusal
   // from dead_nodes.
-  TreeClient(const std::string& tree_path, TreeFile tree, const IndexSet& dead_nodes,
+  TreeClient(std::string tree_path, TreeFile tree, const IndexSet& dead_nodes,
              std::chrono::seconds search_timeout, bool is_long_lived,
              std::function<void()> check_interruption, TreeRelease release);
 

@@ -10,11 +10,11 @@
 
 #include "cli/launch/backup_process.hpp"
 #include "cli/launch/launcher.hpp"
+#include "cli/resident/confirmed_jobs.hpp"
 #include "cli/resident/node_commands.hpp"
 #include "cli/resident/root_relay.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
-#include "core/admission/job_ledger.hpp"
 #include "core/admission/submitter.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/job/slot_allocation.hpp"
@@ -100,60 +100,6 @@ std::optional<wire::JobFinishedT> find_launch_outcome(const Frame& frame) {
   if (result && result->has_started) result->exit_status = 0;
   return result;
 }
-
-// The confirmed jobs of a `run --detach`, which it stores itself if the root has not.
-class ConfirmedJobs {
- public:
-  ConfirmedJobs(const LaunchPlan& plan, const wire::SubmitOptionsT& options, EventLogSync& log_sync)
-      : plan_(plan), options_(options), log_sync_(log_sync) {}
-
-  void add_job(JobId job_id) {
-    if (job_ids_.insert(job_id).second) log_sync_.add_submission(job_id, options_.submission_id);
-  }
-  void add_start(JobId job_id) { started_job_ids_.insert(job_id); }
-  void add_commit(const wire::TreeDescriptionT& tree, const wire::RequestsCommittedT& commit) {
-    term_ = tree.term;
-    last_order_ = commit.last_order;
-    stored_count_ = commit.has_unstored_jobs ? stored_count_ : job_ids_.size();
-  }
-  void store_jobs(const wire::TreeDescriptionT& tree) {
-    if (std::exchange(stored_count_, job_ids_.size()) == job_ids_.size()) return;
-    const QueueOwner owner{tree.queue_id, tree.queue_generation};
-    const auto failure = log_sync_.write_to_store(owner, [&](const QueueDirectory& directory) {
-      directory.add_submission(owner, term_, last_order_, options_.submission_id,
-                               encode_records(tree));
-    });
-    if (!failure) return;
-    print_diagnostic("banyan: {} confirmed job(s) are not stored for `start --resume`: {}\n",
-                     job_ids_.size(), *failure);
-  }
-
- private:
-  std::string encode_records(const wire::TreeDescriptionT& tree) const {
-    const auto now = std::chrono::system_clock::now().time_since_epoch();
-    JobLedger ledger;
-    ledger.add_submission(options_);
-    for (const JobPlan& job : plan_.jobs) {
-      if (!job_ids_.contains(job.spec.job_id)) continue;
-      ledger.add_job(options_.submission_id, job.spec, now / std::chrono::milliseconds(1))
-          .is_interrupted = started_job_ids_.contains(job.spec.job_id);
-    }
-    return StoredQueue{.hosts = tree.hosts,
-                       .submissions = {{options_.submission_id,
-                                        ledger.find_submission(options_.submission_id)->entry}},
-                       .jobs = std::move(ledger.get_jobs())}
-        .encode_records();
-  }
-
-  const LaunchPlan& plan_;
-  const wire::SubmitOptionsT& options_;
-  EventLogSync& log_sync_;
-  std::set<JobId> job_ids_;
-  std::set<JobId> started_job_ids_;
-  size_t stored_count_ = 0;
-  uint32_t term_ = 0;
-  uint64_t last_order_ = 0;
-};
 
 // Lets the nodes append to a file that the launcher would otherwise write.
 void move_to_nodes(std::string& launcher_path, std::string& node_path) {

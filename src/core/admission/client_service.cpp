@@ -363,7 +363,7 @@ bool ClientService::may_receive_detached_jobs() const {
 void ClientService::send_job_states(LinkId link, const wire::JobQueryT& query) {
   wire::JobStatesT states{.may_be_submitted = may_receive_detached_jobs()};
   for (const JobId job_id : query.job_ids) {
-    const wire::JobEntryT* job = queue_.get_ledger().find_job(job_id);
+    const wire::JobEntryT* job = queue_.get_ledger().find_job(queue_.resolve_run_id(job_id));
     if (job == nullptr) {
       states.unknown_job_ids.push_back(job_id);
     } else if (!job->spec && job->result->exit_status == 0) {

@@ -9,10 +9,21 @@
 
 namespace banyan {
 
+JobId JobQueue::resolve_run_id(JobId id) const {
+  const auto run = running_jobs_.find(id);
+  return run == running_jobs_.end() ? id : run->second->entry.job_id;
+}
+
+bool JobQueue::depends_on_parent(const Job& job) const {
+  return !get_options(job).is_detached &&
+         dependents_.contains(
+             {resolve_run_id(job.entry.spec->parent_job_id), job.entry.submission_id});
+}
+
 std::optional<std::string> JobQueue::check_dependencies(const wire::SubmitOptionsT& options) {
   if (pending_dependencies_.contains(options.submission_id)) return std::nullopt;
   for (const JobId job_id : options.dependency_ids) {
-    if (ledger_.find_job(job_id) != nullptr) continue;
+    if (ledger_.find_job(resolve_run_id(job_id)) != nullptr) continue;
     return fmt::format("the tree does not know job {}, which is a dependency", job_id);
   }
   return std::nullopt;
@@ -22,7 +33,8 @@ void JobQueue::add_dependencies(SubmissionId submission_id) {
   if (pending_dependencies_.contains(submission_id)) return;
   wire::SubmitOptionsT& options = ledger_.get_mutable_options(submission_id);
   std::set<JobId> pending_ids;
-  for (const JobId job_id : options.dependency_ids) {
+  for (JobId& job_id : options.dependency_ids) {
+    job_id = resolve_run_id(job_id);
     const wire::JobEntryT* job = ledger_.find_job(job_id);
     if (job == nullptr) continue;
     if (job->spec) {

@@ -61,8 +61,11 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
   // After a power loss, a job whose ranks have started must not count as one that never ran.
   ports.run_before_start = [this](JobId run_id, std::function<void()> task) {
     const Job* job = find_running_job(run_id);
-    if (job == nullptr || !get_options(*job).is_detached) return task();
-    recorder_.run_after_store([task = std::move(task)](bool /*is_stored*/) { task(); });
+    if (job != nullptr && get_options(*job).is_detached) {
+      recorder_.run_after_store([task = std::move(task)](bool /*is_stored*/) { task(); });
+    } else {
+      task();
+    }
   };
   ports.get_environment = [this](JobId run_id) {
     const Job* job = find_running_job(run_id);
@@ -182,8 +185,9 @@ void JobQueue::close_submission(SubmissionId submission_id) {
   reserved_job_count_ -= entry.mapped().missing_job_count;
   ledger_.set_expects_jobs(submission_id, false);
   const JobLedger::Submission* submission = ledger_.find_submission(submission_id);
-  if (submission == nullptr || submission->unfinished_count == 0)
+  if (submission == nullptr || submission->unfinished_count == 0) {
     remove_dependencies(submission_id);
+  }
   if (submission != nullptr && submission->job_ids.empty()) {
     ledger_.release_submission(submission_id);
   }
@@ -219,6 +223,12 @@ void JobQueue::add_job(SubmissionId submission_id, wire::JobSpecT spec) {
     abort_job(*tree_failure_);
   } else if (const std::string& failure = get_options(job).dependency_failure; !failure.empty()) {
     finish_job(job, {.exit_status = kLaunchFailureStatus, .reason = failure});
+  } else if (depends_on_parent(job)) {
+    finish_job(
+        job,
+        {.exit_status = kLaunchFailureStatus,
+         .reason =
+             "the job can never start: it depends on the job that waits for it; add --detach"});
   } else if (root_ != nullptr &&
              (translate_map_ ? pin_job(job) : !refuse_if_oversized(job, /*is_throttled=*/false))) {
     if (waiting_jobs_.size() == 1 || is_last) {
@@ -464,8 +474,9 @@ std::vector<JobId> JobQueue::get_unfinished_jobs() const {
   std::vector<JobId> job_ids;
   job_ids.reserve(jobs_.size());
   // A dependent precedes its dependencies, so that its own cause ends it.
-  for (const auto& [order, job] : std::views::reverse(blocked_jobs_))
+  for (const auto& [order, job] : std::views::reverse(blocked_jobs_)) {
     job_ids.push_back(job->entry.job_id);
+  }
   for (const auto& [key, job] : waiting_jobs_) job_ids.push_back(job->entry.job_id);
   for (const auto& [run_id, job] : running_jobs_) job_ids.push_back(job->entry.job_id);
   return job_ids;

@@ -93,6 +93,8 @@ class JobQueue {
   QueueRecorder& get_recorder() { return recorder_; }
   const IndexSet& get_drained_nodes() const { return pool_->get_drained_nodes(); }
   IndexSet get_reserve_nodes() const { return pool_->get_reserve_nodes(); }
+  // The job of a running run, whose ranks know only the run's id. Any other id is unchanged.
+  JobId resolve_run_id(JobId id) const;
   std::optional<JobId> find_run_id(JobId job_id) const;
   std::vector<JobId> get_unfinished_jobs() const;
   // A connected submitter has announced detached jobs that have not arrived.
@@ -175,6 +177,7 @@ class JobQueue {
   std::optional<std::string> check_dependencies(const wire::SubmitOptionsT& options);
   void add_dependencies(SubmissionId submission_id);
   void remove_dependencies(SubmissionId submission_id);
+  bool depends_on_parent(const Job& job) const;
   bool is_blocked(SubmissionId submission_id) const;
   void resolve_dependents(const wire::JobEntryT& entry);
   void unblock_jobs(SubmissionId submission_id);

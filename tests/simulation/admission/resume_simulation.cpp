@@ -94,6 +94,7 @@ class Simulation final : public Observer {
 
   std::vector<TreeProcess*> list_processes() {
     std::vector<TreeProcess*> processes;
+    processes.reserve(roots_.size() + daemons_.size());
     for (ResidentRoot& root : roots_) processes.push_back(&root);
     for (Daemon& daemon : daemons_) processes.push_back(&daemon);
     return processes;
@@ -172,8 +173,9 @@ class Simulation final : public Observer {
     submission.submission_time = context_.get_time();
     for (const Submission& other : submissions_) {
       for (const JobScript& job : other.jobs) {
-        if (other.confirmation_time && random_.draw_boolean(10))
+        if (other.confirmation_time && random_.draw_boolean(10)) {
           submission.dependency_ids.push_back(job.id);
+        }
       }
     }
     const uint64_t submission_id = submissions_.size();
@@ -316,11 +318,10 @@ class Simulation final : public Observer {
     const bool has_failed_dependency = std::ranges::any_of(
         submission.dependency_ids, [this](JobId id) { return find_result(id)->exit_status != 0; });
     const bool is_interrupted = result->reason.find("the tree") != std::string::npos;
-    const bool is_correct =
-        has_failed_dependency      ? result->exit_status != 0 && !checker_.has_run(job.id)
-        : result->exit_status == 0 ? checker_.has_completed_run(job.id)
-                                   : result->attempt_count == job.max_retry_count + 1 &&
-                                         (job.is_failing || is_interrupted);
+    bool is_correct =
+        result->attempt_count == job.max_retry_count + 1 && (job.is_failing || is_interrupted);
+    if (result->exit_status == 0) is_correct = checker_.has_completed_run(job.id);
+    if (has_failed_dependency) is_correct = result->exit_status != 0 && !checker_.has_run(job.id);
     if (is_correct) return;
     report_violation("resume: job {:x} ends after {} attempt(s) with status {}: {}", job.id,
                      result->attempt_count, result->exit_status, result->reason);

@@ -56,6 +56,17 @@ def test_dependency_counts_by_its_last_attempt(tree):
     tree.run_command("run", "-n", 1, "--after", job_id, "true").assert_success()
 
 
+def test_job_submits_its_own_successor_also_in_a_retry(tree):
+    submit = f"{BANYAN} run --tree {tree.path} -n 1 --after $BANYAN_JOB_ID"
+    script = f"""[ $BANYAN_RETRY_COUNT = 1 ] || exit 1
+        {submit} true 2>refusal
+        {submit} --detach --output none sh -c 'echo next >>order' >next_id && echo first >>order"""
+    tree.run_command("wait", submit_job(tree, script, "-n", 1, "--retries", 1)).assert_success()
+    tree.run_command("wait", *read_words(tree.directory / "next_id")).assert_success()
+    assert read_words(tree.directory / "order") == ["first", "next"]
+    assert "can never start" in (tree.directory / "refusal").read_text()
+
+
 @pytest.mark.release_only  # It needs over 1,024 jobs.
 def test_forgotten_dependency_is_found_on_disk(tree):
     jobs = [submit_job(tree, f"exit {status}", "-n", 1) for status in (0, 3)]

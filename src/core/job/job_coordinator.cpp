@@ -357,13 +357,16 @@ void JobCoordinator::handle_refusal(NodeIndex origin, const wire::JobRefusedT& r
   ports_.on_refusal(origin, refusal);
   Run* run = find_run(refusal.job_id);
   if (run == nullptr || (!run->awaits_prepared_vote() && run->phase != Phase::kEnding)) return;
-  if (run->failures.empty()) run->result.node_job_capacity = refusal.max_load;
-  add_node_failure(*run, origin,
-                   {.kind = wire::FailureKind::NodeError,
-                    .exit_status = kLaunchFailureStatus,
-                    .text = refusal.reason,
-                    .nodes = IndexSet::from_indexes({origin}).to_wire(),
-                    .ends_job = true});
+  // A refusal is the cause only of a run whose job is queued again.
+  if (run->failures.empty()) {
+    run->result.node_job_capacity = refusal.max_load;
+    add_node_failure(*run, origin,
+                     {.kind = wire::FailureKind::NodeError,
+                      .exit_status = kLaunchFailureStatus,
+                      .text = refusal.reason,
+                      .nodes = IndexSet::from_indexes({origin}).to_wire(),
+                      .ends_job = true});
+  }
   finish_job(*run);
 }
 

@@ -445,6 +445,17 @@ TEST_P(JobProtocolTest, LaunchTimeoutNamesTheSlowHostAndStartsNoRank) {
   for (const TestNode& node : nodes) EXPECT_EQ(node.start_count, 0);
 }
 
+TEST_P(JobProtocolTest, DelayedRefusalDoesNotReplaceTheCause) {
+  nodes[2].step_delay = 10s;
+  launch_job();
+  pause_parent(2, 200ms);
+  nodes[2].tree.reporter.send_report(
+      make_frame(wire::JobRefusedT{.job_id = kJobId, .max_load = 1, .reason = "it is full"}));
+  cluster.get_scheduler().run_for(100ms);
+  cluster.declare_dead(IndexSet::from_indexes({8}));
+  EXPECT_EQ(wait_for_result().reason, "lost host8 (node 8) with rank 8 during the launch");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, JobProtocolTest, testing::Range(0U, 20U));
 
 class JobFailoverTest : public testing::TestWithParam<uint32_t> {

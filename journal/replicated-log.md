@@ -100,6 +100,8 @@ to a new root, so it needs the node's loss with the root within one commit; why 
 
 ## What remains
 
+[job-throughput.md](job-throughput.md) continues the first two rows, and explains the planted bug.
+
 | Miss | Profile | Second design |
 |---|---|---|
 | Jobs per second | A one-rank job costs each node about 1 KB, so the rate follows the machine's loopback and TLS throughput. No user function has over 2% of the samples. The root spends 0.47 ms per job at 400 nodes. | Log a job's phases as a few bytes beside its entry, and derive its run's spec, events and announcements from the entry. Send each batch to two thirds of the subtrees, and to the rest only when one is late. Give placement an index of free slots, and a cached set of suspects. |

@@ -5,10 +5,10 @@
 At 2,000 local nodes a one-rank job cost 2 MB and 23 ms of CPU time, of which the job itself takes about 4 ms: 3 in its daemon and 1 in `true`. So 32 cores could run 8,000 such jobs
 per second. The root's main thread took 0.42 ms for each, which allows 2,400. The rest was the [replicated log](replicated-log.md), which has two costs:
 
-| Cost | Measured | Least possible |
+| Cost | Before | Least possible |
 |---|---|---|
 | Bytes | 910 per job on every node: 16 updates of 4.9 KB in all, in LZ4 segments | about 50 (id, secret, result) on half of the nodes |
-| Batches | 4,100 packets and 0.4 s of CPU time each, whatever their size | two per job in series, shared by any number of jobs |
+| Batches | by estimate 4,100 packets and 0.4 s of CPU time each, whatever their size | two per job in series, shared by any number of jobs |
 
 A confirmed submission or result must survive any minority, so it must be on half of the nodes. A node's work therefore cannot be zero, only shared and small.
 
@@ -40,7 +40,7 @@ With 16,000 members and 500 concurrent commands, the last build gave 2,046 to 2,
 | Zstandard streams across batches | On one recorded log: 910 bytes per job with LZ4, 770 with LZ4HC, 480 with Zstandard per batch. As streams, 378; and 456 for a command's job, whose environment alone had taken 1,760. |
 | The submitter's window counts only a member's own bytes | 512 members per commit instead of 80 |
 | The limit on bulk updates counts compressed bytes, so changes are encoded before their batch | 768 KiB per batch instead of 256, and no more bytes ahead of a death |
-| Placement on one node in one pass; the suspects are kept for 20 ms | Both were 8% of the root's samples, and the query blocked its main thread once per job. |
+| Placement on one node in one pass; the suspects are kept for 20 ms | Both were a tenth of the samples of the root's main thread, and the query blocked its main thread once per job. |
 | Group commit | With the next row: a command's job takes 155 packets instead of 520. Not measured apart. |
 | A job on one node starts without a commit | Two commits in series instead of three |
 | Keys with the id's bytes instead of its digits | With the group commit: 0.80 to 0.63 MB per member |
@@ -49,7 +49,7 @@ With 16,000 members and 500 concurrent commands, the last build gave 2,046 to 2,
 ## Wrong guesses
 
 - The lead was that starts need leases of queued members, so that they need no commit. With 6,000 slots a slot's turnaround is no limit; the submitter's window was.
-- After the first column, commands had gained nothing, although their bytes had halved. Batches followed each other without a gap, with 7 jobs each, and took 25 of the 32 cores.
+- After the first column, commands had gained nothing, although their bytes had halved. Batches followed each other without a gap, one per 7 jobs, and 25 of the 32 cores were busy.
 - The first rule for the group commit was a fixed delay per update, 30 us. On paper it has no effect until the rate is near its inverse, because the delay overlaps the commit. A multiple of the
   commit's own duration adapts: by calculation it adds at most 4 ms where a commit takes 1 ms.
 - Deferring the tree file's nodes at first skipped their validation, which a test requires. A checksum now shows that they are as `start` wrote them.
@@ -65,7 +65,7 @@ With 16,000 members and 500 concurrent commands, the last build gave 2,046 to 2,
 
 ## What stands in the way
 
-**Commands reach 900 per second, not 2,000.** Their 23 ms are about 8 for the log, 4 for the node, 2 for heartbeats and 9 for the command, by packet counts and profiles. The command has no function over a tenth:
+**Commands reach 900 per second, not 2,000.** Their 23 ms are about 8 for the log, 4 for the node, 2 for heartbeats and 9 for the command, as estimated from packet counts and profiles. The command has no function over a tenth:
 two forks (relay and log sync), page faults, option parsing, and copies of 2,000 host names. The root takes 0.6 ms, which alone allows 1,700; its largest part is sending those names, 48 KB.
 The next design is one command that submits many different jobs, or a description without the hosts when the tree file has them.
 

@@ -79,8 +79,9 @@ uint32_t NodePool::get_max_slot_count(const IndexSet& nodes, uint64_t resource_c
 std::vector<uint32_t> NodePool::get_slot_counts(const IndexSet& nodes,
                                                 uint64_t resource_class) const {
   std::vector<uint32_t> counts(slot_counts_.size());
-  for (const NodeIndex node : nodes.to_vector())
+  for (const NodeIndex node : nodes.to_vector()) {
     counts[node] = get_slot_count(node, resource_class);
+  }
   return counts;
 }
 

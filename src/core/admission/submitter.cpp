@@ -56,8 +56,9 @@ void Submitter::open_session() {
   acknowledged_frame_count_ = 0;
   connection_.send_frame(make_frame(options_));
   for (const Request& request : uncommitted_requests_) {
-    if (request.job_id == 0 || jobs_.contains(request.job_id))
+    if (request.job_id == 0 || jobs_.contains(request.job_id)) {
       connection_.send_frame(request.frame);
+    }
   }
   for (const auto& [job_id, job] : jobs_) {
     for (const InputChunk& chunk : job.unconsumed_input) connection_.send_frame(chunk.frame);

@@ -125,6 +125,7 @@ int execute_stop_command(const std::string& tree_path, bool keeps_queue) {
   log_sync.set_tree(tree, /*hosts=*/{});
   std::signal(SIGPIPE, SIG_IGN);  // stderr may be a pipe without a reader
   bool has_lost_events = false;
+  std::vector removed_paths{file_path, get_live_nodes_path(file_path)};
   try {
     request_stop(file_path, keeps_queue, log_sync, has_lost_events);
   } catch (const TreeLostError& error) {
@@ -140,8 +141,10 @@ int execute_stop_command(const std::string& tree_path, bool keeps_queue) {
                       error.what(), new_path));
     }
     print_diagnostic("banyan: {}\n", error.what());
+    // `start --resume` must then ask the added nodes too.
+    if (!error.is_stop_confirmed) removed_paths.pop_back();
   }
-  for (const std::string& path : {file_path, get_live_nodes_path(file_path)}) {
+  for (const std::string& path : removed_paths) {
     if (holds_tree(path, incarnation)) std::filesystem::remove(path);
   }
   log_sync.sync_log();

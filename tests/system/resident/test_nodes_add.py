@@ -155,6 +155,20 @@ def test_resume_sees_a_tree_that_runs_only_on_added_nodes(banyan, mock_ssh, tmp_
         tree.run_command("start", "--resume", *options).assert_failure(2, "is running")
 
 
+def test_resume_follows_the_stop_of_a_dead_tree_with_added_nodes(banyan, mock_ssh, tmp_path):
+    options = mock_ssh.get_options("n0")
+    with ResidentTree(banyan, tmp_path, *options) as tree:
+        add_nodes(banyan, tree, "n1").assert_success()
+        job_id = tree.start_detached_job("true")
+        tree.run_command("wait", job_id).assert_success()
+        for process in banyan.find_processes():
+            process.suspend()
+        banyan.kill_processes()
+        tree.run_command("stop").assert_success()
+        tree.resume_queue(*options)
+        tree.run_command("wait", job_id).assert_success()
+
+
 def test_bad_requests_start_nothing(banyan, mock_ssh, tree, tmp_path_factory):
     add_nodes(banyan, tree).assert_failure(2, "HOSTS")
     add_nodes(banyan, tree, "n[9").assert_failure(2)

@@ -363,14 +363,8 @@ void FenceParticipant::on_job_added(const Job& job) {
   if (may_stream(job) && !always_collects && nodes.size() > kHolderCount &&
       should_stream(job, job.map.get_rank_count() * kTypicalRankBytes, nodes,
                     job.map.get_all_ranks())) {
-    const auto open_links = [this, &job, job_id = job.id] {
-      if (!jobs_.contains(job_id)) return;
-      streams_.open_channels(job, job.map.get_all_nodes());
-      streams_.open_backup_link(job);
-    };
-    const std::chrono::milliseconds delay(get_tuning_value(job.spec, "TUNE_LINK_MS", 0));
-    if (delay.count() == 0) return open_links();
-    tree_.mesh.get_scheduler().schedule_task(delay, open_links);
+    streams_.open_channels(job, nodes);
+    streams_.open_backup_link(job);
   }
 }
 

@@ -63,11 +63,4 @@ Duration compute_backup_timeout(const NodeTable& table, const IndexSet& nodes,
   return std::max(kMinBackupTimeout, Duration(machine_bytes / kMaxBulkBytesPerUs));
 }
 
-size_t get_tuning_value(const wire::JobSpecT& spec, std::string_view name, size_t default_value) {
-  for (const std::string& entry : spec.environment) {
-    if (entry.starts_with(name)) return std::strtoul(entry.c_str() + name.size() + 1, nullptr, 10);
-  }
-  return default_value;
-}
-
 }  // namespace banyan

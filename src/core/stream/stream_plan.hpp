@@ -60,7 +60,4 @@ bool is_streaming_expected(const wire::JobSpecT& spec);
 Duration compute_backup_timeout(const NodeTable& table, const IndexSet& nodes,
                                 uint64_t table_bytes);
 
-// TEMPORARY, for comparisons on a cluster: the job's environment variable `name`.
-size_t get_tuning_value(const wire::JobSpecT& spec, std::string_view name, size_t default_value);
-
 }  // namespace banyan

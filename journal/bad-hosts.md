@@ -30,7 +30,7 @@ The changes were measured together. Milliseconds until the commit, simulated wit
 Over 60 seeds of 1,000 nodes, dead hosts alone cost 344 to 591 ms with serial spawns, and over 500 ms in four seeds; with slow hosts too, the excess was at most 299 ms. A shorter
 wait would meet the goal, but replace healthy hosts of a busy machine more often. Adjacent dead hosts cost up to 0.62 s. At the target the slow hosts outnumber the spares that are left, so their 3 s remain.
 
-On 250 VMs, one launch of 1,984 nodes with 12 dead and 40 slow ones committed after 3.51 s. Healthy launches there took 0.84 to 1.56 s.
+On 250 VMs, one launch of 1,984 nodes with 12 dead and 40 slow ones committed after 3.51 s. Healthy launches there took 0.84 to 1.56 s. 16,000 nodes with 96 dead and 320 slow ones took 4.12 s, against 1.55.
 
 ## Hosts with several nodes
 

@@ -60,3 +60,30 @@ Each job ended within 0.2 s of virtual time after its last failure, with a reaso
 | 8 x 64 `sparse` took 8 to 10% more CPU time than 6355b8a3 | The PMIx audit module added 10 page faults to the 48 of an empty rank, and 25 system calls | No RELRO, and its variables share one page: 4 faults. The gain in time was below the noise of the loaded machine |
 | The check of each participant in `/proc` | Two reads per rank in this job, as in 6355b8a3, and a third for a quarter of the ranks. All of the daemon's `openat` calls take 1.7% of the job, against 1.1% | None |
 | One `true` takes 12.1 ms of CPU time, against 11.0 | 65 more page faults in a larger executable, and 68 more system calls, half of them lookups of MPI parameter files. No function has over 1.1% | None |
+| A daemon takes 0.25 to 0.5 ms more than in 6355b8a3 | About 30 more page faults, and 50 more system calls: one more listener, socket options, random names and the starvation guard | None |
+
+## On 250 VMs
+
+Seconds, with one launch per row unless it says otherwise.
+
+| Job | Commit | Prepared | Started |
+|---|---|---|---|
+| 2,000 x 64 `true`, 6355b8a3 | 0.99 | 1.37 | 2.65 |
+| The same, now | 0.84 | 1.11 | 2.25 |
+| Without a backup | 0.88 | 1.21 | 2.49 |
+| With `collect`, so without early links | 0.82 | 1.15 | 2.47 |
+| With radix 16 | 0.92 | 1.20 | 2.38 |
+| 16,000 x 1 `true` | 1.75 | 3.08 | 3.71 |
+| 16,000 x 8 `sparse` | 1.55 | 2.6 | |
+| That, with 96 dead and 320 slow nodes | 4.12 | 5.45 | |
+
+All ranks of 16,000 x 8 failed and the job ended within 5.9 s, with one line from banyan. A million failing ranks ran only in the simulator.
+
+I had guessed that a stream's early links delay the prepare vote, as they did on 24 VMs. Commit ffa38ca6 could open them 200 ms later. That prepared `sparse` after 1.13 and 1.35 s, against 1.28,
+1.35 and 1.27, and verified it after 8.8 and 6.1 s, against 6.8, 6.8 and 6.0. It was removed.
+
+What stands in the way:
+
+- **The preparation** takes 0.3 s without those links too, on machines that are mostly idle. With one daemon per VM it took 0.19 and 0.45 s. The likely cause, not traced, is the first contact
+  on each link of the control tree, which can open only after the commit. Preparing and starting the first job along the spawn tree would avoid that.
+- **The ranks' start** takes 0.4 s on the median VM, 69% of it in the ranks' own processes and 17% in daemons. The slowest tenth takes 0.8 s, and its host withholds 30% of its time.

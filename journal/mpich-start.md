@@ -34,5 +34,8 @@ With its defaults it entered its barrier at 20.6 s on 250 two-core VMs, and had 
 | UCX patches `mmap` | 0.3 to 0.4 s | | `UCX_MEM_EVENTS=no` |
 | `MPIDIU_avt_init` writes one page per peer | 255 page faults per rank at 256 ranks | 4.2 GB per VM | none |
 
+With these settings, and the interface named by `FI_TCP_IFACE`, **2,000 x 8 verified its allreduce after 45.6 s** and ended at 48.5 s, in one launch. The ranks were started at 2.8 s, entered the barrier by 13.2 s,
+and left it at 13.7 s and `MPI_Init` at 44.5 s. Each took 0.6 s of CPU time and 91 MB. 250 x 8 took 4.6 s.
+
 At 24 x 8 on two CPUs a third of the samples are in `epoll_wait` and 5% in `nanosleep`: the progress throttle does not cover the wait for a libfabric connection.
 banyan sets none of these variables, because they choose the transport and the algorithms of the program's own traffic.

@@ -117,5 +117,10 @@ of which no function has 2%. Only a response before its request would save the s
 - A rank that sleeps for up to 2.5 ms between its gets does not look stalled, and holds one of the four turns.
 - Wrong guess: that each switch reprograms the slice timer. Slices of 20 and 100 ms changed the bare server by less than 5%, and so did `SO_PASSCRED`.
 
+**On the 250 VMs `table` took 45.5 s**, in one launch, of which the fence had 3.2 s. PMIx's took 18.2 s there, with the same transfer. That is 1.2 times the published 54.6 s of other VMs, and misses the goal of 1.5.
+The slowest VM, which lost half of its CPU time to the hypervisor, sets the time: 82 us of wall time per get and core. Wrong guess: that such pauses look like stalls, and switch the scheduler off.
+With a real-time process that took half of the CPU in bursts of 10 to 90 ms, 6 x 64 still had 1.3 switches per get. A gradual response to stalls took 4.1, 4.4 and 4.9 s of CPU time against 5.3, 4.3 and 4.9,
+and 20% longer with spinning ranks, so it was not kept. A program that can load libpmi avoids the socket.
+
 An earlier, lost implementation of the same design measured 256 x 64 on 32 VMs: `table`'s gets took 5.0 s before, 4.0 s with the scheduler and 3.3 s with polling; 39 s in all at 2,000 x 64.
 It also found that binding each node to a core and `SCHED_BATCH` for the daemon gain nothing, and that a sleep of 200 us between batches costs 45%.

@@ -18,7 +18,7 @@ A resident tree's queue lived only in its nodes' memory. A power loss, the end o
 |---|---|---|
 | One append-only `FILE.queue` for the root and the commands | `O_APPEND` is not atomic on NFS, and it could be compacted only at a resume, so it would grow for weeks | A directory in which each file has one writer. A snapshot is the truth up to its last order |
 | Outcomes come from the event log | Rotation removes the result of a job whose record remains, and that job would run again | Results are in the store, and the log is only the fallback |
-| The root never syncs | Then a start can be lost, and a job without retries runs twice. With the wait removed, the simulator shows that at seed 3 | The root syncs, on a thread that has unshared its descriptor table. That answers the old objection: a killed root's sockets close although the sync goes on |
+| The root never syncs | Then a start can be lost, and a job without retries runs twice. With the wait removed, the simulator shows that at seed 3 | The root syncs, on a thread that has unshared its descriptor table. That answers the old objection: a killed root's sockets close although the sync goes on. `blocked_sync_hides_root_crash` fails without it |
 | A torn last record is ignored | A truncated file would silently lose confirmed jobs | The header has the synced size. It is written after the sync and not synced itself, since a lower bound suffices |
 | The command looks for its records | A search of megabytes per submission | The root's answer says whether it has stored them |
 
@@ -65,12 +65,20 @@ So the syncs cost a single job 3 to 6 ms on that disk, and an ensemble 3 to 8%, 
 | `wait --any` (at most 50,000) | 0.005 | 0.009 | 0.06 | 0.24 |
 | `kill --name` | 0.01 | 0.08 | 0.84 | 8.4 |
 
-A chain of 5,000 took 16 ms per job to run and one of 500 took 5 ms, which looked quadratic. It was the machine's load: the root's CPU time per job is 2.8 ms at 500 and 1.6 ms at 2,500.
-A failure passes through 5,000 in 0.55 s.
+A chain of 5,000 took 16 ms per job to run and one of 500 took 5 ms, which looked quadratic. Another run did not finish in 300 s, at a load average of 5,000.
+The root's CPU time shows that it is linear: 1.9 ms per job to run both 500 and 5,000, and 1.8 and 1.4 ms to submit them. That run of 5,000 took 27 s.
+A failure passes through 5,000 in 0.55 s. Once it took 3.2 s for 500, with 0.07 s of CPU time; the cause was not found.
+
+## Soak
+
+`bench/soak.py run DIRECTORY --duration 1800 --fault-delay 60 --resume-interval 60 --node-failure-share 0.9`, on 16 local nodes, without `nodes add`: 13,920 members, of which 220 were retried.
+The whole tree was killed 18 times and stopped 6 times, the root failed 54 times, and nodes 100 times. There was no violation. The root's private memory was 7.5, 11.1 and 12.0 MiB in the three thirds.
 
 ## What went wrong
 
 - A new root began to record when it accepted clients. A restored run could start its ranks before that, unrecorded. `admission-resume` found it at seed 71.
+- `stop` removed the list of added nodes also for a dead tree, after which a resume could not ask them.
+- A retry has another `BANYAN_JOB_ID`, so `--after $BANYAN_JOB_ID` was an unknown job there.
 - `log --follow` printed a result twice, once as a command's substitute line and later as the root's own.
 
 ## Changed tests

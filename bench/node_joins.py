@@ -26,7 +26,8 @@ class Tree:
         self._path = path
 
     def run_command(self, subcommand: str, *arguments: object) -> str:
-        command = [self._banyan, *subcommand.split(), "--tree", self._path, *map(str, arguments)]
+        command = [self._banyan, *subcommand.split(), "--tree", str(self._path)]
+        command += map(str, arguments)
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
     def list_daemon_pids(self) -> list[int]:

@@ -4,6 +4,7 @@
 It checks that every member ends with one successful outcome, that none runs twice at once, and that
 the memory and descriptors of the tree's processes stay flat. It prints one JSON object, and exits
 with status 1 after a violation. With --resume-interval it also ends the whole tree, and resumes it.
+With --node-lifetime every node fails again and again, and `banyan nodes add` brings it back.
 
 For several machines, start a tree and give it to `run`. On each machine of a node, start `host` at
 the same time, with the same directory and common options. It injects that machine's faults, and at
@@ -72,15 +73,18 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument(
         "--resume-interval", type=float, default=0, help="between ends of the local tree; 0: none"
     )
+    run.add_argument(
+        "--node-lifetime", type=float, default=0, help="of each local node; 0: no node returns"
+    )
     host = commands.add_parser("host", parents=[common])
-    host.set_defaults(resume_interval=0)
+    host.set_defaults(resume_interval=0, node_lifetime=0)
     host.add_argument("--cut-command", type=shlex.split, help="disconnects this machine")
     host.add_argument("--reconnect-command", type=shlex.split)
     options = parser.parse_args()
     if options.cut_command and not options.reconnect_command:
         parser.error("--cut-command needs --reconnect-command")
-    if options.resume_interval and options.tree:
-        parser.error("--resume-interval excludes --tree")
+    if (options.resume_interval or options.node_lifetime) and options.tree:
+        parser.error("--resume-interval and --node-lifetime exclude --tree")
     if (options.command == "host" or options.host_count) and not options.collector:
         parser.error("several machines need --collector")
     return options
@@ -110,8 +114,9 @@ class Soak:
         environments = {
             "run": {"PATH": "/usr/bin:/bin", "LC_ALL": "C"},
             "start": {**os.environ, MARKER_VARIABLE: str(self.directory)},
+            "nodes add": {**os.environ, MARKER_VARIABLE: str(self.directory)},
         }
-        words = [self.options.banyan, command, "--tree", self.tree_path, *arguments]
+        words = [self.options.banyan, *command.split(), "--tree", self.tree_path, *arguments]
         result = subprocess.run(
             [str(word) for word in words],
             stdin=subprocess.DEVNULL,
@@ -189,10 +194,18 @@ class Soak:
                 self.run_ensemble(name, is_detached=submitter_index % 2 == 1)
             index += 1
 
+    def replace_dead_nodes(self) -> None:
+        while not self.host.is_ending.wait(1):
+            with self.resume_lock:
+                if self.get_status()["dead_nodes"]:
+                    self.run_command("nodes add", "localhost")
+
     def run_tasks(self) -> None:
         self.find_first_root()
-        with ThreadPoolExecutor(self.options.submitters) as pool:
+        with ThreadPoolExecutor(self.options.submitters + 1) as pool:
             tasks = [pool.submit(self.submit_ensembles, i) for i in range(self.options.submitters)]
+            if self.options.node_lifetime:
+                tasks.append(pool.submit(self.replace_dead_nodes))
             try:
                 self.host.run_until_end(self.replace_tree if self.options.resume_interval else None)
             finally:

@@ -137,7 +137,10 @@ class LocalHost:
         if not daemon.has_subcommand(b"daemon"):
             return
         self._daemons.append(daemon)
-        if self._random.random() < self.options.node_failure_share:
+        if lifetime := self.options.node_lifetime:
+            start_time = max(self._get_time(), self.options.fault_delay)
+            self._failure_times[daemon] = start_time + self._random.uniform(0, 2) * lifetime
+        elif self._random.random() < self.options.node_failure_share:
             window = (self.options.fault_delay, self.options.duration - OUTAGE_S)
             self._failure_times[daemon] = self._random.uniform(*window)
 

@@ -80,3 +80,13 @@ the root uses, and the mesh tries that one too (case `single-relay`).
 
 `busy-pauses --nodes 16000` had never been run. It passes: 2,405 jobs in 26 simulated seconds, 95 per second throughout, with a new view every second and no death.
 In `busy-freezes` each of the six deaths is published 4.2 s after the freeze, and every node has it within the 10 s. A run takes over 20 minutes and 15 GB, so CI has neither.
+
+Failure reports are still not merged on the way to the root. With modelled CPU costs, crashes of the ranks on 90% of 16,000 nodes are known everywhere
+after 3.2 to 4.2 s (`crash-ranks-on-most-nodes`, 3 seeds), so the bound does not need it.
+
+## Open: a cold launch under overload
+
+A cold 2,000 x 2 with a sparse wireup on 6 contended CPUs no longer ends with "the root daemon was silent", and a traced run lost no node in 45 s. But **no such run
+was seen to finish**, within 45 s or within 150 s. The root stalled for at most 1.3 s, and the daemons used 97% of the CPU time, much of it in TLS handshakes and `malloc`.
+The cause is not established. After one SIGTERM, the processes of the longer run remained for about 7 minutes. The launcher no longer kills a root that waits for a CPU,
+unless it gets a second signal.

@@ -79,8 +79,9 @@ void run_schedule(const Options& options, const std::string& case_name, uint64_t
           seed, level, seed / 12 % 2 == 0 ? kAfterRecovery : kDuringRecovery, /*has_joins=*/true);
     }
     if (case_name == kJoinPartitionCase) return admission::run_join_partition(seed, level);
-    if (case_name == kJoinChurnCase)
+    if (case_name == kJoinChurnCase) {
       return admission::run_join_churn(seed, options.node_count, level);
+    }
     if (case_name == kBulkCase) return admission::run_bulk_simulation(seed, level);
     if (case_name == kBusyPausesCase || case_name == kBusyFreezesCase) {
       using enum admission::BusyFaults;

@@ -170,13 +170,18 @@ RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::Submit
       !plan.output_files.empty() && can_hold_any_job(tree.get_description(), plan, options);
   RootProcess relay = fork_root_relay(tree, options, /*holds_jobs=*/truncates_files);
   const wire::TreeDescriptionT& description = tree.get_description();
+  const IndexSet replaced_nodes = IndexSet::from_wire(description.replaced_nodes);
+  std::vector<std::string> current_hosts;
+  for (NodeIndex node = 0; node < description.hosts.size(); ++node) {
+    if (!replaced_nodes.contains(node)) current_hosts.push_back(description.hosts[node]);
+  }
   const BackupProcess backup(plan,
                              {.key = tree.get_tree_file().key,
                               .interface = description.interface,
                               .first_port = description.first_port,
                               .last_port = description.last_port,
                               .node_count = static_cast<uint32_t>(description.hosts.size())},
-                             count_max_host_nodes(description.hosts), /*is_tree_forming=*/false);
+                             count_max_host_nodes(current_hosts), /*is_tree_forming=*/false);
   asio::io_context context;
   net::AsioScheduler scheduler(context);
   Launcher launcher(context, scheduler, std::move(relay.socket), relay.pid, plan,

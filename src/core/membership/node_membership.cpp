@@ -128,8 +128,9 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
   Relay& relay = relays_.try_emplace(ballot, context_, links_, ballot).first->second;
   if (heartbeat.phase == Phase::kVote) relay.add_accepted_heartbeat(voter_.encode_accepted());
   const bool is_new = heartbeat.sequence > relay.get_sequence();
-  if (is_new)
+  if (is_new) {
     path_search_.handle_heartbeat(heartbeat, context_.get_time() - relay.get_heartbeat_time());
+  }
   relay.handle_heartbeat(link, heartbeat, frame, is_granted);
   if (!is_new || heartbeat.phase == Phase::kPreVote) return;
 

@@ -127,7 +127,7 @@ FileDescriptor open_termination_signals() {
 
 struct SharedLease {
   std::atomic<Watchdog::Deadline> deadline{std::chrono::steady_clock::now() + kFirstDeadlineDelay};
-  std::atomic<std::chrono::microseconds> kill_delay{};
+  std::atomic<std::chrono::microseconds> kill_delay = std::chrono::microseconds::zero();
 };
 static_assert(decltype(SharedLease::deadline)::is_always_lock_free);
 
@@ -154,8 +154,9 @@ class LeaseEnforcer {
     // A scheduler may continue the processes in any order.
     if (has_grace) return kPollInterval;
     // A daemon that has run since the first read has updated kill_delay.
-    if (now >= get_kill_time() && !is_daemon_starved() && now >= get_kill_time())
+    if (now >= get_kill_time() && !is_daemon_starved() && now >= get_kill_time()) {
       return std::nullopt;
+    }
     if (has_stopped_process) return kPollInterval;  // it may have forked
     // The polls of many watchdogs must not keep a machine overloaded.
     const auto overdue_time = now - lease_.deadline.load();

@@ -16,6 +16,7 @@ class GrowingTree : public Observer {
     checker_.slot_count = 1;
     checker_.is_order_strict = false;
     std::vector<NodeEntry> entries;
+    entries.reserve(context.scenario.node_count);
     for (NodeIndex node = 0; node < context.scenario.node_count; ++node) {
       entries.push_back(context.network.add_process().get_node_entry());
     }

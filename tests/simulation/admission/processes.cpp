@@ -65,16 +65,11 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
                      .get_statistics = [this] { return get_statistics(); }}),
                 make_shutdown_callbacks());
   const auto create_service = [this, max_link_count] {
-    clients_.emplace(client_transport_, *root_, *queue_,
-                     ClientService::Ports{.set_event_hosts = [](const auto&) {},
-                                          .request_joins =
-                                              [this](const Joins& joins) {
-                                                monitor_loop_.schedule_task({}, [this, joins] {
-                                                  if (RootMembership* root = find_root_membership())
-                                                    root->request_joins(joins);
-                                                });
-                                              },
-                                          .max_link_count = max_link_count});
+    clients_.emplace(
+        client_transport_, *root_, *queue_,
+        ClientService::Ports{.set_event_hosts = [](const auto&) {},
+                             .request_joins = std::bind_front(&ResidentRoot::request_joins, this),
+                             .max_link_count = max_link_count});
   };
   const auto accept_clients = [this] {
     clients_->accept_clients();
@@ -85,6 +80,7 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
     return;
   }
   std::vector<std::string> hosts;
+  hosts.reserve(table->get_node_count());
   for (NodeIndex node = 0; node < table->get_node_count(); ++node) {
     hosts.push_back(fmt::format("n{}", node));
   }
@@ -105,6 +101,12 @@ QueueRecorder::WriteFunction ResidentRoot::make_queue_writer() {
       if (process_.is_alive()) main_loop_.schedule_task({}, [on_written] { on_written(true); });
     });
   };
+}
+
+void ResidentRoot::request_joins(const Joins& joins) {
+  monitor_loop_.schedule_task({}, [this, joins] {
+    if (RootMembership* root = find_root_membership()) root->request_joins(joins);
+  });
 }
 
 // Events that are not flushed end with the process.

@@ -9,8 +9,6 @@
 
 namespace banyan::simulation::admission {
 
-std::vector<NodeEntry> list_nodes(const NodeTable& table);
-
 class Daemon final : public TreeProcess {
  public:
   using RootStarter = decltype(MembershipCallbacks::start_root);
@@ -56,6 +54,7 @@ class ResidentRoot final : public TreeProcess {
   const ControlTree& get_control_tree() const { return root_->control_tree; }
 
  private:
+  void request_joins(const Joins& joins);
   void flush_events(Checker& checker, const std::function<void(bool)>& on_flushed);
 
   QueueRecorder::WriteFunction make_queue_writer();

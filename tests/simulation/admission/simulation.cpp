@@ -113,8 +113,9 @@ class Simulation final : public Observer {
     JoinCommand& command =
         commands_.emplace_back(context_, *table_, processes, hosts, checker_.slot_count,
                                std::bind_front(&Simulation::start_added_daemon, this));
-    if (random_.draw_boolean(15))
+    if (random_.draw_boolean(15)) {
       schedule_task(draw_duration(20ms), [&command] { command.exit_process(); });
+    }
   }
 
   void add_daemons(const NodeTable& table) {

@@ -52,6 +52,14 @@ std::map<std::string, Case> make_mass_failure_cases() {
     add_fault_after_fence(builder, kind,
                           select_share(builder, 10 + builder.random.draw_integer(81)));
   };
+  // Every node reports to the root at once.
+  cases["crash-ranks-on-most-nodes"] = [](Builder& builder) {
+    IndexSet ranks;
+    for (const NodeIndex node : select_share(builder, 90).to_vector()) {
+      ranks.insert(builder.scenario.get_ranks(node).first);
+    }
+    add_fault_after_fence(builder, kCrashRank, ranks);
+  };
   cases["single-relay"] = [](Builder& builder) {
     if (builder.scenario.node_count >= 2) builder.add_fault(kSingleRelay, builder.draw_nodes(2));
   };

@@ -82,6 +82,18 @@ def test_step_of_a_resident_tree_outlives_its_first_root(banyan, slurm, tmp_path
     assert is_srun_running
 
 
+def test_dead_node_returns_in_a_step_of_its_own(banyan, slurm, tmp_path):
+    run = f"{BANYAN} run --tree tree"
+    script = (
+        f"{BANYAN} start --tree tree;"
+        f"set -- $({run} -n 1 sh -c 'echo $SLURMD_NODENAME $BANYAN_DAEMON_PID'); kill -KILL $2;"
+        "until grep -q node_dead tree.log; do sleep 0.05; done;"
+        f"{BANYAN} nodes add --tree tree $1; {run} sh -c '{PRINT_HOST}'; {BANYAN} stop --tree tree"
+    )
+    job = banyan.start_command(*SALLOC, "sh", "-ec", script, prefix=slurm.prefix, cwd=tmp_path)
+    assert job.wait_for_exit().assert_success().get_sorted_lines() == sorted(NODES * 2)
+
+
 def start_tree_workflow(banyan, slurm, directory, allocation_command):
     """Returns once a resident tree runs one job, and has queued another that truncates `output`."""
     (directory / "output").write_text("previous\n")

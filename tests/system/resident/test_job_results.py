@@ -58,6 +58,7 @@ def test_resume_refuses_a_dead_node_and_resumes_the_others(banyan, tree):
     run_nodes_command("drain").assert_success()
     daemon.kill()
     wait_until(lambda: tree.get_status()["dead_nodes"] == [2], "node 2 is dead")
-    run_nodes_command("resume").assert_failure(125, "(node(s) 2): a dead node stays out")
+    expected_message = "(node(s) 2): a dead node returns only through `banyan nodes add`"
+    run_nodes_command("resume").assert_failure(125, expected_message)
     assert tree.get_status()["drained_nodes"] == []
     assert [event["nodes"] for event in read_events(tree, "node_resumed")] == ["1"]

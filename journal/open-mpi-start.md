@@ -68,6 +68,9 @@ Wrong guess: that a local peer's contact data is small. The shared memory transp
 daemon now writes one file, and a rank's anonymous memory fell from 3.97 to 3.14 MB. The sleeps also start at 10 times the slack, and grow fourfold up to 500 times. Together that changed the
 model from 18.6 and 18.3 to 18.3 and 16.2 s, which is within its noise.
 
+On another set of 250 VMs, `MPI_Init` then ended after 29.3 s, which misses the goal of 21 s. The sets differ, so that shows neither a gain nor a loss. A profiled VM's ranks had 17% fewer samples, and the share of first touches did not fall.
+The median VM had started its ranks at 6.5 s and was idle for two thirds of the rest. The VM that the fences waited for was busy throughout, with little stolen time.
+
 ## Results
 
 Seconds on 32 idle cores, from the command's start until the last rank has left `MPI_Init`, or for PMIx until the command ends. Three alternating rounds of 6355b8a3 and c312e4dc, which precedes the second round above.
@@ -88,7 +91,7 @@ At 2,000 x 64 on 250 VMs, in one launch each at f5cf744a, PMIx took 7.0 s for `s
 
 - **Open MPI's own work.** In the model's profile the daemons have 6% and the client about 4%. A quarter is the loading and unloading of some 55 components, and a tenth grows with the job.
   Variables that name ORTE's components would gain 6%, but a nested `mpirun` would inherit `ess=pmi`.
-- **The slowest machine.** In the run above a median VM spent 20 core-seconds on its ranks, and the slowest 31 with 20 more stolen. Every fence waits for it.
+- **The slowest machine.** In the run of 30.1 s a median VM spent 20 core-seconds on its ranks, and the slowest 31 with 20 more stolen. Every fence waits for it.
 - **libpmix's dependencies.** A PMIx program takes 1.3 ms more CPU time than one with libbanyan, and about half of that loads libpmix and five more libraries. The prototype's standalone client avoided that.
   But the loader would give it to every later user of `libpmix.so.2`, whatever symbols that needs. A get of a fenced value takes 0.46 us, with no function above 9%.
 - A libpmix that is bundled with Open MPI gets only the fix of the acknowledgement.

@@ -24,6 +24,30 @@ node, which is itself a load, and its nodes joined the transfer one by one. Now 
 | Only the root's probe starts a hold | Local 600 x 8, `table`: 75.1 CPU s against 56.8 for `collect`; the readers' own load delayed the samples by 1.6 s. Holding ahead of the probe: 65.9 |
 | **The first busy reader of a sampled node, weighted by that node's busy readers** | below |
 
+Seconds on a third set of VMs (afc1518a), where the previous default took 21.4 for 1,000 reads:
+
+| `sparse` | 100 scattered reads | 150 | 200 | 1,000 | Runs of 200 | 2,000 by every eighth rank | By 16 ranks | Three small fences | `sparse` at 16,000 x 8 |
+|---|---|---|---|---|---|---|---|---|---|
+| 6.0, 6.8, 6.8 | 20.6 | 25.1 | 29.0 | 25.0 | 15.9 | 22.8 | 15.4 | 10.3 | 11.9 |
+
+200 reads should have pulled the table. The probable cause is that the hold stopped most readers just before they were busy, so the sample had too little weight. Nearly busy readers now count too; a unit test covers that,
+and the figure above precedes it.
+
+On an idle 32-core machine (2b65e0eb against 6355b8a3), seconds until the last read, medians of three alternating runs. The first run of each commit waited for its host, and took up to 2.6 times as long.
+
+| 256 x 64 | `sparse` | 16 scattered reads | 32 | 64 | 150 | 1,000 | `table` | 1,000 x 8: `sparse` | `table` |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 2.09 | 2.00 | 2.04 | 2.13 | 2.16 | 2.77 | 2.12 | 3.29 | 3.47 |
+| Now | 1.66 | 1.70 | 2.07 | 2.49 | 2.49 | 3.05 | 2.42 | 1.90 | 3.99 |
+
+## What stands in the way
+
+| Goal | Reached | Obstacle |
+|---|---|---|
+| `sparse` at 4 times | about 3 | The fence ends 1.0 to 1.2 s after the last entry. On the backup's VM the tunnel has 16% of the samples and the backup 5%, so it is the table's bytes. The gets then take the slowest VM 2 to 3 s, and the median one 0.9 |
+| 150 reads no slower | 1.2 times the time | The median VM needs 5.5 s for the misses and the slowest 21 s, as long as for the table. No policy helps; only less work per miss or per byte |
+| Long chains at 3 times | 1.4 | On a VM whose host delays each wake-up, a lone miss takes 11 ms, and one node's table about 11 s |
+
 ## Costs
 
 All are in bytes of bulk transfer (`stream_plan.hpp`), calibrated on the slowest VMs, which decide a launch.

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 constexpr size_t kTablesPerBusyCost = 8;
 // A reader that has come this far probably continues past the rest.
 constexpr size_t kHeavyCostPercent = 80;
+// A reader with this share of a busy one's misses is assumed to continue like the sampled one.
+constexpr uint64_t kActiveDemandPercent = 75;
 // A node holds its readers ahead of the probe once this fraction of them is busy.
 constexpr uint32_t kReadersPerBusyReader = 4;
 // Below the 1 s by which silent nodes may delay a get.
@@ -61,11 +63,11 @@ bool DemandSampler::record_miss(Rank reader, const wire::ReaderDemand& demand, b
                                 FetchCompletion& completion) {
   if (!first_miss_time_) first_miss_time_ = tree_.mesh.get_scheduler().get_time();
   if (!plan_.can_store_table || has_estimate_) return false;
-  const bool exceeds_free_misses = is_scanning || demand.miss_count() > kFreeMissCount;
-  if (exceeds_free_misses || meter_.project_cost(demand, reader_count_) >=
-                                 plan_.get_transfer_cost() / kTablesPerBusyCost) {
-    add_busy_reader(reader);
-  }
+  if (is_scanning || is_busy(demand)) add_busy_reader(reader);
+  // A hold stops most readers of a uniform job just before they are busy.
+  const wire::ReaderDemand raised_demand{demand.miss_count() * 100 / kActiveDemandPercent,
+                                         demand.read_ahead_bytes()};
+  if (is_sampled_node_ && (is_scanning || is_busy(raised_demand))) active_readers_.insert(reader);
   if (reader != sampled_reader_) return is_holding_;
   sampled_demand_ = demand;
   ++pending_miss_count_;
@@ -73,11 +75,17 @@ bool DemandSampler::record_miss(Rank reader, const wire::ReaderDemand& demand, b
     --pending_miss_count_;
     completion(status);
   };
-  if (exceeds_free_misses && meter_.project_cost(demand, busy_readers_.size()) >=
-                                 plan_.get_transfer_cost() / 100 * kHeavyCostPercent) {
+  if ((is_scanning || demand.miss_count() > kFreeMissCount) &&
+      meter_.project_cost(demand, active_readers_.size()) >=
+          plan_.get_transfer_cost() / 100 * kHeavyCostPercent) {
     end_sample(wire::DemandLevel::Heavy);
   }
   return false;
+}
+
+bool DemandSampler::is_busy(const wire::ReaderDemand& demand) const {
+  return demand.miss_count() > kFreeMissCount || meter_.project_cost(demand, reader_count_) >=
+                                                     plan_.get_transfer_cost() / kTablesPerBusyCost;
 }
 
 void DemandSampler::add_busy_reader(Rank reader) {

@@ -7,7 +7,7 @@
 //
 //   up    DemandSample    Busy: the node has a sampled reader
 //   down  DemandProbe     many nodes have one, so the misses of all other readers are held
-//   up    DemandSample    Heavy: if the node's busy readers are like it, the table is cheaper;
+//   up    DemandSample    Heavy: if the node's active readers are like it, the table is cheaper;
 //                         or Light: it has stopped missing
 //   down  DemandEstimate  all nodes pull the table, or readers are expected to need this much
 //   up    DemandSample    Pulling: the node pulls the table by itself. If many do, all then do
@@ -54,6 +54,7 @@ class DemandSampler {
   void report_pulling();
 
  private:
+  bool is_busy(const wire::ReaderDemand& demand) const;
   void add_busy_reader(Rank reader);
   void start_hold(Duration min_timeout, Duration max_timeout);
   void schedule_idle_check();
@@ -73,6 +74,7 @@ class DemandSampler {
   bool has_reported_pulling_ = false;
   bool has_probe_ = false;
   IndexSet busy_readers_;
+  IndexSet active_readers_;  // busy or nearly so; only on a sampled node
   bool is_holding_ = false;
   bool has_held_ = false;
   bool has_estimate_ = false;

@@ -121,6 +121,38 @@ TEST(DemandMeterTest, ExpectedAndSharedMissesCostLess) {
   EXPECT_EQ(compute_cost(100, false), 0U);
 }
 
+TEST(DemandSamplerTest, ReadersThatAreHeldJustBeforeTheyAreBusyCountLikeTheSample) {
+  constexpr uint32_t kReaderCount = 64;
+  const auto count_misses_until_heavy = [](uint32_t other_miss_count) {
+    SimulatedMeshCluster cluster({.node_count = 1});
+    ControlTree root_tree(cluster.get_mesh(kRootNode));
+    ControlTree tree(cluster.get_mesh(0));
+    uint64_t miss_count = 0;
+    root_tree.reporter.get_dispatcher().add_handler<wire::DemandSampleT>(
+        [&](NodeIndex, const wire::DemandSampleT& sample) {
+          if (sample.level == wire::DemandLevel::Heavy) miss_count = sample.demand.miss_count();
+        });
+    const Job job{.local_ranks = IndexSet({0, kReaderCount})};
+    const StreamPlan plan{.nodes = IndexSet({0, 1}),
+                          .owners = IndexSet({0, 1}),
+                          .table_bytes = size_t{512} << 20,
+                          .can_store_table = true};
+    DemandMeter meter(kReaderCount, kFetchOverheadBytes);
+    DemandSampler sampler(tree, job, plan, meter, {.on_hold_changed = [](bool) {}});
+    for (Rank rank = 0, index = 0; index < kReaderCount; ++index) {
+      const Rank reader = kReaderCount - 1 - index;
+      for (uint32_t count = reader == 0 ? 2000 : other_miss_count; count > 0; --count) {
+        FetchCompletion completion;
+        sampler.record_miss(reader, meter.record_miss(reader, rank++, 0), false, completion);
+      }
+    }
+    cluster.get_scheduler().run_for(100ms);
+    return miss_count;
+  };
+  EXPECT_GT(count_misses_until_heavy(kFreeMissCount - 3), kFreeMissCount);
+  EXPECT_LT(2 * count_misses_until_heavy(kFreeMissCount - 3), count_misses_until_heavy(5));
+}
+
 class DemandSampleTest : public StreamTest {
  protected:
   static constexpr uint32_t kRanksPerNode = 8;

@@ -71,7 +71,7 @@ compare: dependencies all build-mpi/mpich5
 	/usr/bin/python3 bench/compare_peers.py --build $(BUILD_DIRECTORY) --mpich5 build-mpi/mpich5 \
 	  --launchers banyan,hydra5 64x64 256x64
 
-test: build-tests $(MPI_DIRECTORIES) build-recipes
+test: build-tests $(MPI_DIRECTORIES) build-recipes build-torch
 	tools/run_tests.py --job-count $(JOB_COUNT) $(TEST_OPTIONS) $(BUILD_DIRECTORY)
 
 test-known-issues: build-tests $(MPI_DIRECTORIES)
@@ -97,7 +97,7 @@ format: lint-dependencies
 	tools/lint --format $(FILES)
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz build-mpi build-recipes build-rhel9 build-ruff
+	rm -rf build build-asan build-tsan build-fuzz build-mpi build-recipes build-rhel9 build-ruff build-torch
 
 $(BUILD_DIRECTORY)/build.ninja:
 	cmake --preset $(PRESET) -DBUILD_TESTING=OFF
@@ -120,7 +120,7 @@ test-dependencies:
 lint-dependencies: $(filter $(LOCAL_RUFF),$(RUFF))
 	@tools/install-packages $(LINT_PACKAGES)
 
-conda-dependencies: $(MPI_DIRECTORIES) build-recipes build-rhel9/toolchain
+conda-dependencies: $(MPI_DIRECTORIES) build-recipes build-torch build-rhel9/toolchain
 
 build-rhel9/toolchain:
 	micromamba create --yes --quiet --prefix "$(CURDIR)/$@" --channel conda-forge \
@@ -133,6 +133,9 @@ $(MPI_DIRECTORIES): build-mpi/%:
 build-recipes:
 	micromamba create --yes --quiet --prefix "$(CURDIR)/$@" --channel conda-forge \
 	  apptainer=1.4 ecflow=5 jax=0.10 'jaxlib=*=cpu*'
+
+build-torch:
+	micromamba create --yes --quiet --prefix "$(CURDIR)/$@" --channel conda-forge pytorch-cpu=2
 
 $(LOCAL_RUFF):
 	micromamba create --yes --quiet --prefix "$(CURDIR)/build-ruff" --channel conda-forge ruff=0.16

@@ -1,13 +1,12 @@
-"""--framework. BANYAN_TEST_TORCH_PYTHON names an interpreter that has PyTorch."""
+"""--framework, with conda-forge's PyTorch and JAX."""
 
-import os
 import sys
 
 import pytest
 from harness.mpi import ALL_COMPILERS, compile_program, describe_ranks
 from harness.paths import PROJECT_DIRECTORY
 
-TORCH_PYTHON = os.getenv("BANYAN_TEST_TORCH_PYTHON")
+TORCH_PYTHON = PROJECT_DIRECTORY / "build-torch/bin/python3"
 JAX_PYTHON = PROJECT_DIRECTORY / "build-recipes/bin/python3"
 ENSEMBLE_OPTIONS = ("--local-nodes=2", "--ppn=3", "--members=2", "--distribution=cyclic")
 MEET_AT_RANK_0 = """
@@ -50,7 +49,7 @@ def test_option_overrides_a_variable(mpi):
     assert result.assert_success().stdout == "127.0.0.1 29500\n"
 
 
-@pytest.mark.skipif(TORCH_PYTHON is None, reason="requires BANYAN_TEST_TORCH_PYTHON")
+@pytest.mark.release_only
 def test_torch_members_reduce_separately(mpi):
     script = """
 import os, torch, torch.distributed as distributed

@@ -10,8 +10,10 @@ constexpr Duration kMinTimeout = std::chrono::milliseconds(100);
 // A silent peer on this machine is far more often short of a CPU than paused, and a hedge would add
 // to that load. This applies until the first suspicion.
 constexpr Duration kMinLocalTimeout = 3 * kMinTimeout;
-// Only measured latencies raise the timeout above this.
+// Only measured latencies and suspicions raise the timeout above this.
 constexpr Duration kMaxEstimatedTimeout = 2 * kMinTimeout;
+constexpr int kMaxBackoffExponent = 5;
+constexpr Duration kMaxBackoffTimeout = kMinTimeout * (1 << kMaxBackoffExponent);
 constexpr int kLatenciesPerTimeout = 4;
 // The mean follows the first samples faster, because a node may have only a few requests in all.
 constexpr int kMinLatencySampleCount = 4;
@@ -49,17 +51,23 @@ void RequestMonitor::complete_request(const Request& request) {
 }
 
 void RequestMonitor::record_answer(NodeIndex peer) {
-  peers_[peer].silent_check_count = 0;
+  Peer& state = peers_[peer];
+  state.silent_check_count = 0;
+  unanswered_suspicion_count_ = 0;
   if (!suspects_.contains(peer)) return;
   suspects_.erase(peer);
   // The peer may only be slow, and the requests that would have shown that were cancelled.
-  set_initial_timeout(kMaxEstimatedTimeout);
+  const Duration timeout = std::min(2 * state.suspicion_timeout, kMaxBackoffTimeout);
+  mean_latency_ = std::max(mean_latency_, timeout / kLatenciesPerTimeout);
 }
 
 Duration RequestMonitor::get_check_interval() const {
   const Duration min_timeout =
       has_only_local_peers_ && suspects_.empty() ? kMinLocalTimeout : kMinTimeout;
-  return std::max(min_timeout, kLatenciesPerTimeout * mean_latency_) / kChecksPerTimeout;
+  const Duration timeout = std::max(min_timeout, kLatenciesPerTimeout * mean_latency_);
+  const int exponent = std::clamp(unanswered_suspicion_count_ - 1, 0, kMaxBackoffExponent);
+  return std::max(timeout, std::min(timeout * (1 << exponent), kMaxBackoffTimeout)) /
+         kChecksPerTimeout;
 }
 
 void RequestMonitor::schedule_check() {
@@ -69,15 +77,19 @@ void RequestMonitor::schedule_check() {
 }
 
 void RequestMonitor::check_peers() {
+  const Duration timeout = kChecksPerTimeout * get_check_interval();
   bool has_new_suspect = false;
   for (auto& [node, peer] : peers_) {
     if (peer.request_count == 0 || suspects_.contains(node)) continue;
     schedule_check();
     if (++peer.silent_check_count <= kChecksPerTimeout) continue;
     suspects_.insert(node);
+    peer.suspicion_timeout = timeout;
     has_new_suspect = true;
   }
-  if (has_new_suspect) on_suspicion_();
+  if (!has_new_suspect) return;
+  ++unanswered_suspicion_count_;
+  on_suspicion_();
 }
 
 }  // namespace banyan

@@ -3,6 +3,9 @@
 //
 // The timeout follows the requests' latency. Both are counted in runs of a timer, so a pause of
 // this node neither makes a peer a suspect nor raises the timeout.
+//
+// A hedge opens a link, which adds to the load that may have caused the silence. So the timeout
+// doubles after a false suspicion, and with each further suspicion that no answer has preceded.
 #pragma once
 
 #include <functional>
@@ -42,6 +45,7 @@ class RequestMonitor {
   struct Peer {
     uint32_t request_count = 0;
     uint32_t silent_check_count = 0;
+    Duration suspicion_timeout{};  // the one that last made it a suspect
   };
 
   Duration get_check_interval() const;
@@ -56,7 +60,8 @@ class RequestMonitor {
   bool has_only_local_peers_ = true;
   Duration mean_latency_{};
   int latency_sample_count_ = 0;
-  Duration checked_time_{};  // the sum of the intervals for which the timer was started
+  int unanswered_suspicion_count_ = 0;  // checks that found a suspect since the last answer
+  Duration checked_time_{};             // the sum of the intervals for which the timer was started
   Timer timer_;
 };
 

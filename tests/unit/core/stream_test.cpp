@@ -176,6 +176,32 @@ TEST_F(StreamTest, OwnPauseDoesNotDelayTheSuspicionOfASilentPeer) {
   EXPECT_TRUE(monitor.get_suspects().contains(1));
 }
 
+TEST_F(StreamTest, OverloadedPeersCauseFewHedges) {
+  start_cluster(1, 0, 2);
+  Scheduler& scheduler = cluster_->get_mesh(0).get_scheduler();
+  NodeIndex peer_count = 0;
+  RequestMonitor::Request request;
+  std::function<void()> hedge_request;
+  RequestMonitor monitor(scheduler, [&] { hedge_request(); });
+  // Every peer answers after 1 s, and a reader then sends its next request.
+  const std::function<void(NodeIndex)> send_request = [&](NodeIndex peer) {
+    request = monitor.start_request(peer);
+    scheduler.schedule_task(1s, [&, peer] {
+      monitor.record_answer(peer);
+      if (request.peer != peer) return;
+      monitor.complete_request(request);
+      send_request(peer);
+    });
+  };
+  hedge_request = [&] {
+    monitor.cancel_request(request);
+    send_request(peer_count++);
+  };
+  send_request(peer_count++);
+  cluster_->run_for(20s);
+  EXPECT_LE(peer_count, 10U);
+}
+
 TEST_F(StreamTest, SlowFenceDoesNotDelayTheSuspicionOfASilentPeer) {
   start_cluster(1, 0, 2);
   RequestMonitor monitor(cluster_->get_mesh(0).get_scheduler(), [] {});

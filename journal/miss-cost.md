@@ -68,13 +68,25 @@ One set of VMs before and a slower one after, so only the shares compare. The se
 the 150 reads took them 13.4 s. A single reader there needs 11 ms per read although its VM is otherwise idle, probably because each wake-up of a CPU waits for the host.
 
 Such a VM also serves 141 MB to its neighbours, by my estimate a fifth of its work. Readers now avoid a holder whose excess latency has added up to the cost of
-a new link (`SlowPeerDetector`). That is tested in simulation.
+a new link (`SlowPeerDetector`). That works in simulation. On the rig it showed no gain: the median VM took 0.70 to 0.80 s for `sparse` and 5.5 s for 150 reads, the last one
+2.3 to 2.8 s and 20 s, as before. The slowest VMs still spent 5 to 9 CPU seconds in their daemons. Whether they were avoided was not recorded.
+The gets of `sparse` at 16,000 x 8 took 1.5 s on the median VM and 6.0 s on the last.
+
+## Hedges under overload
+
+2,000 x 1 with 24 scattered reads once did not finish in 140 s on a very busy machine. On 3 CPUs that job reached about 45,000 links and lost most of its nodes: each hedge opened
+a link, whose handshake outlasted the timeout. With exponential backoff it finishes after 38 s of gets and 31,000 links, and loses no node. That is still three times the links of a launch
+without gets. A node that fails over to another node of its group, instead of to every remote gateway, would bound them.
+
+The backoff costs a mass failure time. At 256 x 2, the survivors of a random three quarters read every value after 4.5 s instead of 2.3 s, one launch each.
+With 5% of the daemons paused, 20 reads took 0.4 to 1.1 s instead of 0.4 s.
 
 ## Wrong guesses
 
 - I expected a few frames per round from counts alone. Frames of 64 KiB split each round in two, and timeouts split it further on a loaded machine.
 - Reading the clock costs a rank 1.3 us after each context switch. A deadline in the mailbox avoided that, but let another rank block a get. A deadline that the
   rank kept expired while it slept, which added 12% to the context switches. The rank reads the clock again.
+- The first node of each group was its gateway, so the loss of every fourth node took all copies. The position is now pseudorandom.
 - False suspicions were thought to be free. A gateway that waited for a slow peer was suspected by all of its nodes, and each opened links to other machines.
 
 ## Not built

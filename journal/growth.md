@@ -12,7 +12,7 @@ Only the node table may make a node's costs grow in proportion to the job. From 
 | Host names in the job's spec, computed | 20 KB | 160 KB | One entry per run of consecutive names |
 | Most bytes that a node sends without the table: host names in its first child's assignment | 136 KB | 301 KB | Likewise; 90 and 112 KB, with fewer reads too |
 | `HolderRing`'s arrays over all nodes, computed | 24 KB | 192 KB | 4 bytes per gateway |
-| Heap in the simulator, mean, the simulator's own included | 196 KB | 439 KB | 168 and 311 KB with the smaller ring |
+| Heap in the simulator, mean, the simulator's own included | 196 KB | 439 KB | 168 and 311 KB with the smaller ring; 161 and 248 KB with runs in the routes |
 | `block_ranges` of a streamed table that may fit the store | 10 KB sent | 81 KB sent | See below |
 | Links, mean, with one node per machine | 36 | 44 | |
 
@@ -24,7 +24,7 @@ What still grows:
 - **The node table** has 10 bytes per node, and 38 with one node per machine. It is 40 MB of that payload, so the goal of 40 MB with headers is missed. Eight of the ten bytes are
   the random incarnation. Deriving it from the slot would give two daemons of one slot the same identity, in callbacks, links and exit reports. That saves a daemon about 0.2 ms
   at 16,000 nodes, and was not tried.
-- **A stream's list of gateways**, twice 4 bytes each.
+- **The holder ring's list of gateways**, 4 bytes each. The case later caught two further lists of 8 bytes per group, at 507 KB of heap; the routes now keep runs.
 - **`block_ranges`**, unless the table exceeds every store, as it does at a million ranks on the test machines. Sorting them was a fifth of the simulator's time at 16,000 nodes.
 - **Irregular host names**, and `SLURM_STEP_NODELIST`, for which a daemon expands the list once.
 

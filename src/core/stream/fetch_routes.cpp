@@ -20,27 +20,46 @@ uint32_t select_radix(uint32_t value_count) {
 
 }  // namespace
 
-FetchRoutes::FetchRoutes(std::vector<NodeGroup> groups, NodeIndex self, uint32_t max_distance)
+FetchRoutes::FetchRoutes(const std::vector<NodeGroup>& groups, NodeIndex self,
+                         uint32_t max_distance)
     : self_(self),
-      groups_(std::move(groups)),
-      own_group_(get_group(self)),
+      group_count_(std::ssize(groups)),
       max_distance_(max_distance),
-      radix_(select_radix(2 * max_distance_)) {}
+      radix_(select_radix(2 * max_distance_)) {
+  for (uint32_t index = 0; index < groups.size(); ++index) {
+    if (index == 0 || groups[index].first_node != groups[index - 1].first_node + 1 ||
+        groups[index].gateway != groups[index - 1].gateway + 1) {
+      runs_.push_back({index, groups[index]});
+    }
+  }
+  own_group_ = get_group(self);
+}
+
+NodeGroup FetchRoutes::get_group_at(int64_t index) const {
+  const auto& [first_index, group] =
+      *std::prev(std::ranges::upper_bound(runs_, index, {}, &GroupRun::first_index));
+  const auto offset = static_cast<uint32_t>(index - first_index);
+  return {group.first_node + offset, group.gateway + offset};
+}
 
 int64_t FetchRoutes::get_group(NodeIndex node) const {
-  return std::ranges::upper_bound(groups_, node, {}, &NodeGroup::first_node) - groups_.begin() - 1;
+  const auto next = std::ranges::partition_point(
+      runs_, [node](const GroupRun& run) { return run.first_group.first_node <= node; });
+  if (next == runs_.begin()) return -1;
+  const auto& [first_index, group] = *std::prev(next);
+  const int64_t end_index = next == runs_.end() ? group_count_ : next->first_index;
+  return std::min<int64_t>(int64_t{first_index} + (node - group.first_node), end_index - 1);
 }
 
 IndexRange FetchRoutes::find_group_range(NodeIndex node) const {
   const int64_t group = get_group(node);
-  return {groups_[group].first_node,
-          group + 1 < std::ssize(groups_) ? groups_[group + 1].first_node : kMaxNodeCount};
+  return {get_group_at(group).first_node,
+          group + 1 < group_count_ ? get_group_at(group + 1).first_node : kMaxNodeCount};
 }
 
 int64_t FetchRoutes::get_signed_distance(NodeIndex target) const {
-  const int64_t group_count = std::ssize(groups_);
-  const int64_t distance = (get_group(target) - own_group_ + group_count) % group_count;
-  return 2 * distance <= group_count ? distance : distance - group_count;
+  const int64_t distance = (get_group(target) - own_group_ + group_count_) % group_count_;
+  return 2 * distance <= group_count_ ? distance : distance - group_count_;
 }
 
 uint32_t FetchRoutes::get_distance(NodeIndex target) const {
@@ -48,8 +67,7 @@ uint32_t FetchRoutes::get_distance(NodeIndex target) const {
 }
 
 NodeIndex FetchRoutes::get_gateway(int64_t signed_distance) const {
-  return groups_[(own_group_ + std::ssize(groups_) + signed_distance) % std::ssize(groups_)]
-      .gateway;
+  return get_group_at((own_group_ + group_count_ + signed_distance) % group_count_).gateway;
 }
 
 NodeIndex FetchRoutes::select_next_hop(NodeIndex target,

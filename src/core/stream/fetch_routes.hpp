@@ -23,7 +23,7 @@ struct NodeGroup {
 class FetchRoutes {
  public:
   // `groups` is ascending. The nearest holder is at most max_distance groups away.
-  FetchRoutes(std::vector<NodeGroup> groups, NodeIndex self, uint32_t max_distance);
+  FetchRoutes(const std::vector<NodeGroup>& groups, NodeIndex self, uint32_t max_distance);
 
   // In groups. Every hop between two gateways reduces it, so requests for the nearest holder never
   // form a cycle.
@@ -34,7 +34,7 @@ class FetchRoutes {
                             const std::function<bool(NodeIndex)>& is_avoided) const;
   // The most hops between gateways of a route that passes this node: 1 unless it is a gateway.
   uint32_t count_hops() const;
-  NodeIndex find_gateway(NodeIndex node) const { return groups_[get_group(node)].gateway; }
+  NodeIndex find_gateway(NodeIndex node) const { return get_group_at(get_group(node)).gateway; }
   // The range that has the members of the group of `node`, and no other participant.
   IndexRange find_group_range(NodeIndex node) const;
   // The adjacent gateways of a gateway, or the gateway of any other node. Without deaths and moved
@@ -42,13 +42,21 @@ class FetchRoutes {
   IndexSet get_neighbours() const;
 
  private:
+  // Groups whose first nodes and gateways both count up by 1, as with one node per machine.
+  struct GroupRun {
+    uint32_t first_index;
+    NodeGroup first_group;
+  };
+
+  NodeGroup get_group_at(int64_t index) const;
   int64_t get_group(NodeIndex node) const;
   int64_t get_signed_distance(NodeIndex target) const;
   NodeIndex get_gateway(int64_t signed_distance) const;
 
   NodeIndex self_;
-  std::vector<NodeGroup> groups_;
-  int64_t own_group_;
+  std::vector<GroupRun> runs_;
+  int64_t group_count_;
+  int64_t own_group_ = 0;
   uint32_t max_distance_;
   uint32_t radix_;
 };

@@ -72,9 +72,13 @@ IndexSet collect_gateways(const std::vector<NodeGroup>& groups) {
 
 StreamLayout::StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node,
                            NodeIndex self)
+    : StreamLayout(table, nodes, ranks_per_node, self,
+                   select_groups(table, nodes, ranks_per_node)) {}
+
+StreamLayout::StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node,
+                           NodeIndex self, const std::vector<NodeGroup>& groups)
     : nodes(nodes),
       ranks_per_node(ranks_per_node),
-      groups(select_groups(table, nodes, ranks_per_node)),
       gateways(collect_gateways(groups)),
       ring(table, gateways),
       routes(groups, self, ring.get_max_holder_distance()) {

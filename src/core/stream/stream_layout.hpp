@@ -28,13 +28,16 @@ struct StreamLayout {
 
   IndexSet nodes;
   uint32_t ranks_per_node;
-  std::vector<NodeGroup> groups;
   IndexSet gateways;
   HolderRing ring;  // of the gateways
   FetchRoutes routes;
   IndexSet group;            // of this node; empty unless it is a gateway
   std::vector<Copy> copies;  // the other nodes' contributions of which this node is a holder
   IndexSet copy_peers;       // the sources and receivers of copies
+
+ private:
+  StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node,
+               NodeIndex self, const std::vector<NodeGroup>& groups);
 };
 
 }  // namespace banyan

@@ -107,8 +107,12 @@ TEST(StreamLayoutTest, RequestsTakeFewHopsOverTheOpenedLinks) {
         make_table(test_case.node_count, test_case.nodes_per_machine, /*is_round_robin=*/false);
     const IndexSet nodes({0, test_case.node_count});
     const StreamLayout layout(table, nodes, /*ranks_per_node=*/1, /*self=*/0);
+    std::vector<NodeGroup> groups;
+    for (const NodeIndex gateway : layout.gateways.to_vector()) {
+      groups.push_back({layout.routes.find_group_range(gateway).first, gateway});
+    }
     const auto make_routes = [&](NodeIndex node) {
-      return FetchRoutes(layout.groups, node, layout.ring.get_max_holder_distance());
+      return FetchRoutes(groups, node, layout.ring.get_max_holder_distance());
     };
     EXPECT_LE(make_routes(layout.routes.find_gateway(0)).get_neighbours().size(),
               2 * test_case.max_successor_count);

@@ -78,6 +78,13 @@ The next design is one command that submits many different jobs, or a descriptio
 The planted bug "acknowledge a report before its commit" had survived because nodes repeat failures to a new root. They do not repeat warnings, so the simulator's ranks now issue one each, and
 the result must have it. That catches the bug within 32 seeds.
 
-Fresh schedules found one older fault, `admission` 320201606: a node's delayed refusal displaced the loss of another node as the job's cause.
+204,600 fresh schedules of the `admission*`, `failover*`, `resident*` and `attached*` cases ran from seeds 310,000,000, 320,000,000 and 330,000,000, the last 117,700 on 874329f0. Two failed:
+
+| Schedule | Finding |
+|---|---|
+| `admission` 320201606 | A node's delayed refusal displaced the loss of another node as the job's cause. Fixed. |
+| `resident-bound` 330000505 | 9.73 s, which is within the derived 9.9 s but not the case's 9.5 s. After an outage the root stops receiving, the nodes reject the first candidate, and the second starts 1 s later. Not fixed. |
+
+22 planted bugs of the log, the queue and the job protocol were run, and all are caught.
 
 With real processes, 16,000 members on 200 nodes each ran once and kept their status through 18 crashes of the root.

@@ -46,6 +46,7 @@ All on one machine, beside other work. No join has been timed across real hosts.
 | 3,000 deaths and joins at 20 nodes | Median 63 ms, maximum 580 ms |
 | The root's memory in that run, sampled every 600 joins | 6,044, 7,312, 7,332, 7,844 and 7,524 KiB |
 | Node 0's memory | 1,532, 2,204, 2,284, 2,444 and 2,580 KiB. **That is not flat:** about 0.2 KiB per join, which is more than the table explains. |
+| Node 0's memory at 4 nodes, sampled every 400 joins | 1,384, 1,464, 1,508 and 1,576 KiB, so the same slope. No heap profile was taken. |
 | Simulator: `admission-joins`, `join-partition`, `join-churn` | 3,000, 6,000 and 36 schedules without a failure |
 | `bench/soak.py` for 600 s with `--node-lifetime 40 --resume-interval 200` | 12 nodes, 2,160 members, 34 node faults, 14 root faults, 2 resumes, no violation |
 
@@ -54,4 +55,5 @@ All on one machine, beside other work. No join has been timed across real hosts.
 - **The log's rule about the earlier quorum has no test.** The simulator catches four of five mutations of the rules above. With `{summary.voter_end}` alone
   in `log_replicator.cpp`, `join-partition` passed 3,000 schedules, so that mutation is not in `mutations.toml`.
 - **One tree ended for an unknown reason.** In a second run of deaths and joins, with 8 nodes on the CPUs that a cold launch of 2,000 nodes saturated, a join failed
-  and the tree was then not running. Its event log was in a temporary directory and is lost. The soak's tree on the same CPUs survived.
+  and the tree was then not running. Its event log was in a temporary directory and is lost. The soak's tree on the same CPUs survived,
+  and so did a repetition for 70 s on one CPU with 600 busy processes.

@@ -51,10 +51,9 @@ class PausableScheduler : public Scheduler {
 
 class SimulatedMeshCluster::Member : public PausableScheduler, public Mesh {
  public:
-  Member(SimulatedMeshCluster& cluster, std::shared_ptr<const NodeTable> table, NodeIndex self)
-      : PausableScheduler(cluster.scheduler_),
-        Mesh(*this, std::move(table), self),
-        cluster_(cluster) {}
+  Member(SimulatedMeshCluster& cluster, const std::shared_ptr<const NodeTable>& table,
+         NodeIndex self)
+      : PausableScheduler(cluster.scheduler_), Mesh(*this, table, self), cluster_(cluster) {}
 
   void send_frame(NodeIndex peer, Channel channel, Frame frame) override {
     if (peer == get_self()) throw std::logic_error("send_frame: peer is the sender");

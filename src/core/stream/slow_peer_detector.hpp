@@ -15,7 +15,8 @@ namespace banyan {
 
 class SlowPeerDetector {
  public:
-  explicit SlowPeerDetector(Scheduler& scheduler) : scheduler_(scheduler), expiry_timer_(scheduler) {}
+  explicit SlowPeerDetector(Scheduler& scheduler)
+      : scheduler_(scheduler), expiry_timer_(scheduler) {}
 
   // Both are called per frame.
   void record_request(NodeIndex peer);

@@ -1,5 +1,6 @@
 #include "cli/queue/resume.hpp"
 
+#include <algorithm>
 #include <filesystem>
 #include <thread>
 
@@ -93,8 +94,13 @@ void wait_for_tree_end(const std::string& tree_path, const TreeFile& tree, const
         "switched off",
         *sign));
   }
-  // A watchdog on this machine kills its ranks as soon as the daemon has exited.
-  if ((tree.loopback_scope && !sign) || queue.count_unfinished_jobs() == 0) return;
+  // A watchdog on this machine kills its ranks as soon as the daemon has exited. The dead nodes
+  // have not been probed, and may only be paused.
+  const bool may_have_lost_ranks =
+      !queue.dead_nodes.empty() &&
+      std::ranges::any_of(queue.jobs, [](const auto& job) { return job.second.is_interrupted; });
+  if (tree.loopback_scope && !sign && !may_have_lost_ranks) return;
+  if (queue.count_unfinished_jobs() == 0) return;
   print_diagnostic("banyan: waiting for the leases of the previous tree's ranks to expire\n");
   std::this_thread::sleep_for(membership::kLeaseDuration + kKillDuration);
 }

@@ -134,7 +134,7 @@ bool JobQueue::reshape_job(Job& job, const IndexSet& nodes) {
   return true;
 }
 
-bool JobQueue::refuse_if_oversized(Job& job, bool is_throttled) {
+bool JobQueue::refuse_if_oversized(Job& job, bool is_new) {
   const IndexSet excluded_nodes = get_excluded_nodes(job);
   const IndexSet nodes = pool_->get_live_nodes() - excluded_nodes;
   const IndexSet open_nodes = nodes - pool_->get_drained_nodes();
@@ -150,6 +150,7 @@ bool JobQueue::refuse_if_oversized(Job& job, bool is_throttled) {
   const bool needs_dead_nodes = !fits_live_nodes || can_hold_job(open_nodes | dead_nodes);
   if (needs_dead_nodes && reshape_job(job, open_nodes)) return false;
   if (fits_live_nodes || reshape_job(job, nodes)) return false;
+  if (!is_new && get_options(job).is_detached && refusal_timer_.is_pending()) return false;
   wire::JobFinishedT result{.exit_status = kLaunchFailureStatus};
   if (job.entry.result) {
     result = *job.entry.result;
@@ -166,7 +167,7 @@ bool JobQueue::refuse_if_oversized(Job& job, bool is_throttled) {
     }
     if (!job.shortage_reason.empty()) result.reason += "; " + job.shortage_reason;
   }
-  is_throttled ? finish_job_throttled(job, std::move(result)) : finish_job(job, std::move(result));
+  is_new ? finish_job(job, std::move(result)) : finish_job_throttled(job, std::move(result));
   return true;
 }
 

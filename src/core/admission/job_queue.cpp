@@ -12,6 +12,9 @@ using std::chrono::milliseconds;
 
 namespace {
 
+// Longer than the detection of a silent node.
+constexpr std::chrono::seconds kDetachedRefusalDelay{10};
+
 // Of a waiting job. If it waits for a retry, it keeps the details of its last attempt.
 wire::JobFinishedT make_abort_result(const wire::JobEntryT& entry, const wire::AbortJobT& request) {
   wire::JobFinishedT result = entry.result ? *entry.result : wire::JobFinishedT{};
@@ -84,6 +87,7 @@ void JobQueue::attach_root(Root& root, std::vector<uint32_t> slot_counts) {
   root.control_tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
     if (newly_dead_nodes.empty()) return;
     recorder_.record_nodes();
+    defer_detached_refusals();
     rank_limits_.forget_nodes(newly_dead_nodes);
     for (const auto& [run_id, job] : running_jobs_) {
       report_input_progress(*job);
@@ -98,6 +102,13 @@ void JobQueue::refuse_oversized_jobs() {
   for (auto entry = waiting_jobs_.begin(); entry != waiting_jobs_.end();) {
     refuse_if_oversized(*(entry++)->second);
   }
+}
+
+// A death may be the first of the tree's end, and a resume cannot restore a job that has a result.
+void JobQueue::defer_detached_refusals() {
+  refusal_timer_.start(kDetachedRefusalDelay, [this] {
+    if (is_admitting_) refuse_oversized_jobs();
+  });
 }
 
 void JobQueue::start_cold_tree(Root& root, MapTranslator translate_map,
@@ -147,6 +158,7 @@ void JobQueue::start_admission() {
   is_admitting_ = true;
   load_suspensions();
   // Nodes may have died during a new root's recovery, and a resumed queue may have fewer.
+  if (!root_->control_tree.mesh.get_view().dead_nodes.empty()) defer_detached_refusals();
   refuse_oversized_jobs();
   admit_jobs();
 }
@@ -230,7 +242,7 @@ void JobQueue::add_job(SubmissionId submission_id, wire::JobSpecT spec) {
          .reason =
              "the job can never start: it depends on the job that waits for it; add --detach"});
   } else if (root_ != nullptr &&
-             (translate_map_ ? pin_job(job) : !refuse_if_oversized(job, /*is_throttled=*/false))) {
+             (translate_map_ ? pin_job(job) : !refuse_if_oversized(job, /*is_new=*/true))) {
     if (waiting_jobs_.size() == 1 || is_last) {
       admit_jobs(open->second.has_found_tree_idle ? &job : nullptr);
     } else {

@@ -206,8 +206,9 @@ class JobQueue {
   bool admit_child_jobs();
   void admit_jobs(const Job* preferred_job = nullptr);
   void refuse_oversized_jobs();
+  void defer_detached_refusals();
   bool reshape_job(Job& job, const IndexSet& nodes);
-  bool refuse_if_oversized(Job& job, bool is_throttled = true);
+  bool refuse_if_oversized(Job& job, bool is_new = false);
   std::optional<IndexSet> select_usable_nodes(const Job& job) const;
   void avoid_nodes(const Job& job, const IndexSet& cause_nodes);
   IndexSet get_avoided_nodes(const Job& job) const;
@@ -261,6 +262,7 @@ class JobQueue {
   std::map<JobId, Job*> running_jobs_;           // by run id
   std::map<SubmissionId, uint32_t> run_counts_;  // without zeros
   Timer admission_timer_;
+  Timer refusal_timer_{scheduler_};  // while it is pending, no queued detached job is refused
 };
 
 }  // namespace banyan

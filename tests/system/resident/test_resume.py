@@ -1,5 +1,6 @@
 """`start --resume` continues the queue of a tree that has ended, and never beside that tree."""
 
+import contextlib
 import os
 import re
 import resource
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from harness import ResidentTree, wait_until
+from harness import BANYAN, ResidentTree, wait_until
 
 HOSTS = ("--local-nodes", 3, "--ppn", 1)
 
@@ -83,6 +84,36 @@ def test_end_of_a_slurm_allocation_keeps_the_queue(banyan, tmp_path):
         tree.resume_queue(*HOSTS)
         tree.run_command("wait", *jobs).assert_success()
         assert read_starts(tree) == ["first0", "first1", "a"]
+
+
+def queue_job_and_kill_node(banyan, tree):
+    """Returns the id of a queued job that needs the dead node."""
+    daemons = tree.find_daemons()
+    drain = [BANYAN, "nodes", "drain", "--tree", tree.path, "--node-indexes", 0]
+    banyan.start_command(*drain).wait_for_exit().assert_success()
+    job_id = submit_job(tree, "a", "-n", 3)
+    daemons[2].kill()
+    wait_until(lambda: tree.get_status()["dead_nodes"] == [2], "node 2 is dead")
+    return job_id
+
+
+@pytest.mark.parametrize("kills_root", [False, True])
+def test_queued_job_survives_a_tree_whose_nodes_end_in_turn(banyan, tree, kills_root):
+    job_id = queue_job_and_kill_node(banyan, tree)
+    if kills_root:
+        tree.find_root().kill()
+        tree.get_status()
+    tree.kill_processes()
+    tree.resume_queue(*HOSTS)
+    tree.run_command("wait", job_id).assert_success()
+    assert read_starts(tree) == ["a"]
+
+
+@pytest.mark.release_only  # It waits 10 s.
+def test_queued_job_is_refused_if_the_tree_outlives_its_node(banyan, tree):
+    tree.run_command("wait", queue_job_and_kill_node(banyan, tree)).assert_failure(
+        125, "do not fit"
+    )
 
 
 def test_running_job_without_retries_fails_with_its_dependents(tree):
@@ -192,6 +223,35 @@ def test_resume_refuses_a_tree_whose_last_node_is_paused(tree):
     result.assert_failure(125, "paused or behind a partition", "[node 0]", "--assume-ended")
     assert read_starts(tree) == ["first0"]
     tree.run_command("kill", job_id).assert_success()
+
+
+@pytest.mark.release_only  # It waits for a death and a lease.
+def test_resume_waits_for_the_ranks_of_a_paused_dead_node(tree):
+    script = (
+        'if [ "$BANYAN_RETRY_COUNT" = 1 ]; then echo retry >>ticks; exec sleep 0.5; fi;'
+        "echo $BANYAN_DAEMON_PID >>starts; while :; do echo first >>ticks; sleep 0.05; done"
+    )
+    job_id = tree.start_detached_job("-n", 1, "--retries", 1, "sh", "-c", script)
+    wait_until(lambda: read_starts(tree), "the job runs")
+    daemon = psutil.Process(int(read_starts(tree)[0]))
+    watchdog = daemon.parent()
+    daemon.suspend()
+    wait_until(lambda: tree.get_status()["dead_nodes"], "the node is dead")
+    # The confirmation of a submission implies that the store has the death.
+    tree.start_detached_job("--no-wait", "--after", job_id, "-n", 1, "true")
+    survivors = [watchdog, *watchdog.children(recursive=True)]
+    processes = [process for process in tree.find_processes() if process not in survivors]
+    for process in processes:
+        process.suspend()
+    for process in processes:
+        process.kill()
+    try:
+        tree.resume_queue(*HOSTS)
+        tree.run_command("wait", job_id).assert_success()
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            daemon.kill()
+    assert (tree.directory / "ticks").read_text().split()[-1] == "retry"
 
 
 @pytest.mark.release_only  # It waits for a probe and a lease.

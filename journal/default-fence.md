@@ -82,6 +82,9 @@ any test of reachability. Seconds from the last entry to the success in the simu
 
 The first row's loss is the minimum timeout of 0.25 s. Racing from the start would remove it, but send every node part of the table in every job.
 
+A fixed timeout was wrong on a slow network or an overloaded machine. There the copies themselves took over 0.25 s, the uploads ended with them, and the first gateway to finish called the
+backup late. The default then collected beside a healthy backup, as four of the ten cases of `test_survivors_read_every_value` showed. The timeout is now at least four times a gateway's own time for its copies.
+
 ## The backup's time
 
 It allocates the expected table while the tree forms, and gateways upload for their groups: 250 links instead of 2,000. These were not measured apart. With both, the rig's fence still

@@ -8,6 +8,8 @@ constexpr Duration kNoticeDelay = std::chrono::milliseconds(100);
 // Up to this size a node's blocks go into its vote however many nodes there are, so that a fence
 // in which few nodes have put needs no transfer.
 constexpr size_t kAlwaysInlineBytes = size_t{4} << 10;
+// A holder's copies are at most about this fraction of the table (stream_layout.cpp).
+constexpr int kTablesPerCopyShare = 4;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(10);
 
 size_t count_bytes(std::span<const StoredSlice> slices) {
@@ -74,7 +76,7 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
           services_.streams.count_copies(services_.job, nodes_) * vote.table_size.new_bytes();
       return (estimate_unallocated_bytes() < store.get_free_bytes() ||
               byte_count * nodes_.size() < vote.max_unreserved_bytes) &&
-             store.can_discard_bytes(copy_bytes);
+             copy_bytes < store.get_free_bytes() && store.can_discard_bytes(copy_bytes);
     };
     if (is_stream_likely && vote.needs_backup) start_uploads(nodes_);
     // The holders of a stream pull whatever this node contributes.
@@ -192,13 +194,8 @@ void FenceRound::start_stream(const wire::FenceTransferRequestT& request) {
                                 .can_store_table = is_table_reserved,
                                 .has_backup = request.needs_backup});
   start_uploads(request.needs_backup ? owners : IndexSet());
-  if (request.backup_timeout_us > 0) {
-    backup_timer_.start(Duration(std::min<uint64_t>(request.backup_timeout_us, UINT32_MAX)),
-                        [this] {
-                          has_backup_timed_out_ = true;
-                          check_transfer();
-                        });
-  }
+  stream_start_time_ = services_.tree.mesh.get_scheduler().get_time();
+  min_backup_timeout_ = Duration(std::min<uint64_t>(request.backup_timeout_us, UINT32_MAX));
   start_transfer(owners);
   check_transfer();
 }
@@ -262,7 +259,21 @@ void FenceRound::cast_stream_votes(const FenceStream& stream) {
   } else if (stream.holds_copies() && (!is_pending || has_backup_timed_out_)) {
     const wire::FenceStreamVoteT vote{.lacks_backup = has_failed, .is_backup_late = is_pending};
     reducer.cast_vote(id_, nodes_, make_frame(vote));
+  } else if (stream.holds_copies()) {
+    start_backup_timer();
   }
+}
+
+// The backup is late once a collection could have ended. The time of the copies shows how slow
+// the network and the machines are; a collection would only add to their load.
+void FenceRound::start_backup_timer() {
+  const Duration min_timeout = std::exchange(min_backup_timeout_, {});
+  if (min_timeout == Duration::zero()) return;
+  const Duration copy_time = services_.tree.mesh.get_scheduler().get_time() - stream_start_time_;
+  backup_timer_.start(std::max(min_timeout, kTablesPerCopyShare * copy_time) - copy_time, [this] {
+    has_backup_timed_out_ = true;
+    check_transfer();
+  });
 }
 
 void FenceRound::schedule_retry(std::function<void()> task) {

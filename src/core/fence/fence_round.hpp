@@ -57,6 +57,7 @@ class FenceRound {
   void start_stream(const wire::FenceTransferRequestT& request);
   void start_uploads(const IndexSet& owners);
   void cast_stream_votes(const FenceStream& stream);
+  void start_backup_timer();
   size_t get_max_unreserved_bytes() const;
   void start_collection(const wire::FenceTransferRequestT& request);
   // The versions of the blocks in own_slices_.
@@ -77,6 +78,8 @@ class FenceRound {
   std::vector<wire::BlockSlice> inline_slices_;
   IndexSet uploaded_owners_;  // whose contributions this node uploads
   FenceFaults faults_;
+  TimePoint stream_start_time_;
+  Duration min_backup_timeout_{};  // zero if there is none, or backup_timer_ has started
   bool has_entered_ = false;
   bool has_contributed_ = false;
   bool has_pulled_copies_ = false;

@@ -55,8 +55,8 @@ bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t ra
 // Whether it does so if every rank of the job puts kTypicalRankBytes.
 bool is_streaming_expected(const wire::JobSpecT& spec);
 
-// How long --fence-data auto waits for the backup before it also collects the table: the time in
-// which a fast network would collect it. A slow or unreachable launch host at most doubles that.
+// The least time that --fence-data auto waits for the backup before it also collects the table:
+// that in which a fast network would collect it. A slow or unreachable launch host doubles that.
 Duration compute_backup_timeout(const NodeTable& table, const IndexSet& nodes,
                                 uint64_t table_bytes);
 

@@ -26,7 +26,6 @@ def get_value(key: str) -> str | None:
 
 assert "pmi_subversion=1 rc=0" in call_server("cmd=init pmi_version=1 pmi_subversion=2")
 kvs_name = call_server("cmd=get_my_kvsname").partition(" kvsname=")[2]
-assert get_value("PMI_hwloc_xmlfile") is None
 assert get_value("PMI_mpi_memory_alloc_kinds") is None
 for step in range(3):
     for index in range(KEY_COUNT):

@@ -69,7 +69,14 @@ def programs(tmp_path_factory):
 
 
 @with_each_release
-@pytest.mark.parametrize("scenario", ["values", "utilities", "handlers", "invitation", "topology"])
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        *("values", "utilities", "handlers", "invitation"),
+        # With TSan, banyan-hwloc cannot map the shared topology at its fixed address.
+        pytest.param("topology", marks=pytest.mark.release_only),
+    ],
+)
 def test_calls(mpi, release, scenario):
     result = mpi.run_job(*TWO_BY_TWO, *make_command(release, scenario)).assert_success()
     assert (result.stdout, result.stderr) == (4 * "passed\n", "")

@@ -46,3 +46,59 @@ The table has the default launch and the 6.7 s one. Shares are ranks / daemons /
 - 16,000 x 8, streamed, failed: the fence exceeded the store's limit, with 64 nodes sharing 8 GiB.
 - Open MPI 4.1.4 was not done at 75 s. These VMs lacked Debian's `openmpi-mca-params.conf`, which was my mistake, so libfabric was loaded. On one VM, reading
   `/proc/kallsyms` for it and polling in `MPI_Init` were the two largest costs, and banyan's client had 0.13% of the samples.
+
+## Between
+
+Two further sets of VMs answered whether the streamed default holds at every density, and what the first changes gained. On the first (f5cf744a), 300 scattered reads were not done at 35 s
+and 16,000 x 8 failed again. On the second (afc1518a), 200 reads took 1.35 times the old default. [default-fence.md](default-fence.md), [miss-cost.md](miss-cost.md), [bad-hosts.md](bad-hosts.md) and
+[open-mpi-start.md](open-mpi-start.md) have the changes.
+
+## After the speed work (67dd301b)
+
+The questions: what are the ratios to 6355b8a3 on one set of VMs, do the survivors of a mass failure read every value by default, and what breaks at a million ranks? Four machines' records were lost,
+so the rows cover 246.
+
+`sparse` took 5.9, 6.5 and **6.1 s**, alternating with 17.1, 15.9 and 15.2 s of 6355b8a3. That is 2.6 times as fast, where the goal is 4, and **4.3 times the limit** of 1.42 s.
+Open MPI's `MPI_Init` took **22.2 s** against 98.5. I measured no limit for it; the slowest machine was never idle until its fence, and its ranks had over 80% of its time.
+
+| Phase | Half, s | 90% | Last | The first 90% | They waited for | The last 10% |
+|---|---|---|---|---|---|---|
+| **`sparse`:** first rank started | 1.41 | 1.43 | 1.51 | 5 / 5 / 4 / 8 / 78 | their spawn, the commit, the vote | 5 / 6 / 4 / 17 / 69 |
+| Fence entered | 1.82 | 2.01 | 2.67 | 69 / 18 / 4 / 4 / 5 | | 51 / 17 / 6 / 24 / 2, for 2.0 times as long |
+| Fence returned | 4.03 | 4.07 | 4.37 | 6 / 4 / 5 / 6 / 80 | the last entry, then the backup | 6 / 5 / 5 / 27 / 57 |
+| Values verified | 4.82 | 5.33 | 6.11 | 22 / 24 / 13 / 12 / 29 | fetches: a get takes 11.5 ms, and the slowest 1% over 151 ms | 11 / 21 / 10 / 46 / 12, for 1.9 times as long |
+| **150 scattered reads** (limit 3.1 s): verified | 9.32 | 12.01 | 20.26 | 25 / 24 / 13 / 11 / 26 | fetches: 32 ms, 185 ms | 18 / 21 / 10 / 39 / 12 |
+| **`table`:** verified | 11.70 | 13.15 | 19.84 | 12 / 63 / 13 / 11 / 2 | | 12 / 59 / 10 / 18 / 1 |
+| **Open MPI:** all in `main` | 6.49 | 8.18 | 15.01 | 88 / 6 / 2 / 4 / 0 | | 81 / 5 / 3 / 10 / 0 |
+| `MPI_Init` returned | 21.67 | 21.78 | 22.16 | 34 / 2 / 2 / 5 / 56 | the slowest machine, in both fences | 47 / 3 / 3 / 13 / 33 |
+
+The last machines are again the slow ones, with equal work. In Open MPI the last one needed 23 core-seconds for what took the median one 9.
+
+### What stands in the way
+
+| Of the 6.1 s | Cause | Measurement |
+|---|---|---|
+| 0.85 s beyond the spawns | Coordination before the first rank | 78% idle. The 0.3 to 0.45 s of the vote are the same without early links or a backup, and with radix 16 |
+| 0.7 s of tail in the start | Slow machines | The floor probe's slowest machine has 0.56 s of it too |
+| 1.3 s in the fence | The table passes the tunnel of a machine that also starts 512 ranks | With a launch host of its own the fence took 0.45 s. The launch still took 5.9 s, because its gets took 2.6 |
+| 0.8 s of gets, and 1.3 s of their tail | Packets and wake-ups, of which slow machines pay two to four times the price | A round of misses takes 11.5 ms at a round trip of 2 ms; the last tenth loses 46% to the hypervisor |
+
+Cheaper daemons did not help by themselves: their CPU time in the gets fell by 40% between two sets of VMs, and the median machine's gets only from 0.95 to 0.8 s. The number of dependent rounds and of wake-ups is unchanged.
+No design for that was built.
+
+### A mass failure
+
+On another set of VMs, with 598230c1 and default options, a random 25, 75 and 90% of the daemons froze just after the fence. No healthy node was lost. All survivors knew the deaths at 4.8, 4.7 and 4.6 s, and had verified
+33 values each, of live and dead owners, at 7.6, 7.7 and 7.5 s.
+
+### At the limit: a million ranks on 250 VMs
+
+16,000 x 64 has 2,048 ranks per core here, four times the target's load. The launcher, root and backup had an 8-core VM of their own. **Both launches failed** after about 33 s with "the root daemon was silent for 8 s".
+The second was profiled.
+
+- The ranks' start starves whole machines, their tunnels included. From 1 s on the root suspected thousands of nodes per second, and the first 34 were declared dead after 6 s. In all, about 3,900 died.
+- The root made new views several times a second and bypassed hundreds of nodes in each second. Its event loop was 55% busy at 9 s and **saturated from 19 s on**.
+- Its time went to work per direct session: the table of connections, `ReliableMesh::get_session`, `Connection::is_stalled` with `TCP_INFO`, and new memory for queued frames. The monitor thread stayed under 50%, and the backup was idle.
+
+So a bypass still flattens the tree into the root, and each view costs work per child. That breaks the rule that suspicion creates no more load than the tree can carry. A second fixed parent,
+or a bound on the root's children, is the next design. The simulator's 16,000-node cases have no such long, rolling starvation, and need one first.

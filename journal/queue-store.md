@@ -11,6 +11,7 @@ A resident tree's queue lived only in its nodes' memory. A power loss, the end o
 2. No rank of a detached job starts before that start is synced, unless the root's write has failed or timed out.
 3. No job starts in a resumed tree before the store names that tree, and the previous one has been shown to have ended.
 4. A dependency that the ledger has forgotten has succeeded.
+5. A store that has a `tree` file has a snapshot, so a missing one is damage and not an empty queue.
 
 ## What changed from the [first design](confirmed-events.md)
 

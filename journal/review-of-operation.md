@@ -35,10 +35,11 @@ Not checked: a real power loss (a killed process keeps its page cache), partitio
    have broken the documented refusal. A tree that loses a node, runs for over 10 s and then ends still fails those jobs.
 2. **Fixed: two attempts ran at once for 2.1 s.** A resume of a loopback tree skipped the lease wait once all nodes refused connections, but it does not probe those that are recorded as dead.
    A paused one still had running ranks. It now waits if the store has both dead nodes and running jobs. Trees on real hosts always waited.
-3. **Open: a store without its `jobs` file resumes as an empty queue**, with no message. A tree whose root never wrote has no such file either, so a fix needs a record of its existence.
+3. **Fixed: a store without its `jobs` file resumed as an empty queue**, with no message. A tree whose root never wrote had no such file either.
+   `start` now writes an empty one before `tree-1`, so every store has one, and its absence is an error.
 4. **Open: a job forgets an excluded host that the resumed tree lacks**, and runs there after `nodes add`. The store has node indexes, and needs the names.
 
-The last two are [known issues](../docs/known-issues.md) with reproducers. The tests of the first two, in `test_resume.py`, failed without their fixes.
+The last is a [known issue](../docs/known-issues.md) with a reproducer. The tests of the first two, in `test_resume.py`, failed without their fixes.
 
 ## Changed tests
 

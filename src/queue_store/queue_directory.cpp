@@ -157,22 +157,21 @@ bool QueueDirectory::is_stopped(const QueueOwner& owner) const {
 }
 
 StoredQueue QueueDirectory::read_queue(const QueueOwner& owner) const {
-  StoredQueue queue;
-  std::vector<uint64_t> position;  // the generation, term and last order that `queue` covers
-  if (const auto names = list_files(path_, {"jobs", "final"}); !names.empty()) {
-    queue = read_jobs(names.back().path, owner);
-    position = names.back().numbers;
-    position.insert(position.end(), {queue.last_order, UINT64_MAX});
-  }
+  const std::vector<FileName> snapshots = list_files(path_, {"jobs", "final"});
+  if (snapshots.empty()) throw std::runtime_error(path_ + " is incomplete: it has no file jobs-*");
+  StoredQueue queue = read_jobs(snapshots.back().path, owner);
+  // The generation, term and last order that `queue` covers.
+  std::vector<uint64_t> position = snapshots.back().numbers;
+  position.insert(position.end(), {queue.last_order, UINT64_MAX});
   // Those of an earlier tree, whose successor has stored nothing.
-  if (position.empty() || position.front() != owner.generation) queue.dead_nodes = {};
+  if (position.front() != owner.generation) queue.dead_nodes = {};
   // A plain stop has ended all jobs up to its generation.
   uint64_t discarded_generation = 0;
   for (const FileName& name : list_files(path_, {"stop"})) {
     if (read_only_record<wire::StoredStopT>(name.path, owner).keeps_queue) continue;
     discarded_generation = name.numbers.front();
   }
-  if (!position.empty() && position.front() <= discarded_generation) {
+  if (position.front() <= discarded_generation) {
     std::erase_if(queue.jobs, [](const auto& job) { return job.second.spec != nullptr; });
   }
   for (const FileName& name : list_files(path_, {"submission"})) {
@@ -204,6 +203,11 @@ void QueueDirectory::add_owner(const QueueOwner& owner, const std::string& tree_
     sync_directory(fs::absolute(path_).parent_path());
   }
   check_access();
+  // A store that has an owner always has a snapshot: the empty one precedes the first owner, and a
+  // root removes a snapshot only after it has synced a later one.
+  if (owner.generation == 1) {
+    create_store_file(path_ + "/jobs-0-0", owner.queue_id, /*records=*/"", IfExists::kFail);
+  }
   create_store_file(get_tree_path(owner.generation), owner.queue_id,
                     encode_record(make_frame(wire::StoredTreeT{.tree_file = tree_file})),
                     IfExists::kFail);

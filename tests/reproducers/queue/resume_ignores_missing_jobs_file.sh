@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The queue store has lost its jobs file, as in an incomplete copy. `start --resume` must refuse it, or run the confirmed job.
 # CONTROL=1 keeps the file.
 source "$(dirname "$0")/../support/common.sh"

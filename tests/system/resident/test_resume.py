@@ -364,6 +364,8 @@ def test_bad_store_is_refused_and_left_unchanged(banyan, tree, tmp_path_factory)
     ]:
         jobs_path.write_bytes(bad_content)
         assert_refusal(text)
+    jobs_path.unlink()
+    assert_refusal("has no file jobs-*")
     # An append that a power loss has torn was never confirmed.
     jobs_path.write_bytes(content + content[40:100])
     directory.chmod(0o755)

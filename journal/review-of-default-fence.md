@@ -63,3 +63,5 @@ Among the fence, stream, store and MPI tests that changed since bcccb18c, no fau
 
 Commit 4e38e10e, which came after these runs, was read too. It changes only when the collection starts and when copies are pulled early, and not what a success requires. A holder that is paused during
 its copies lengthens its own timeout fourfold, but the backup's silence still ends that wait after 8 s.
+
+Eight of the scenarios were then repeated on the code with that commit, and all held: mass failures, a late backup, a pause, replaced keys and a tight limit.

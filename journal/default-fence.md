@@ -83,7 +83,9 @@ any test of reachability. Seconds from the last entry to the success in the simu
 The first row's loss is the minimum timeout of 0.25 s. Racing from the start would remove it, but send every node part of the table in every job.
 
 A fixed timeout was wrong on a slow network or an overloaded machine. There the copies themselves took over 0.25 s, the uploads ended with them, and the first gateway to finish called the
-backup late. The default then collected beside a healthy backup, as four of the ten cases of `test_survivors_read_every_value` showed. The timeout is now at least four times a gateway's own time for its copies.
+backup late. The default then collected beside a healthy backup, as seven of the ten cases of `test_survivors_read_every_value` showed. A timeout of four times a gateway's own time for its copies (598230c1) still collected in 3 of 36 launches:
+a gateway that finished early voted "late", and that vote was stale when the last one arrived. Now nodes vote as soon as they hold their copies, the root asks for a second vote if an upload is pending,
+and the timeout counts from the time that all copies took. The second vote overlaps the uploads; the rig's figures predate it.
 
 ## The backup's time
 

@@ -213,7 +213,17 @@ void FenceRound::upload_contribution(NodeIndex owner) {
   if (slices != nullptr) services_.backup.start_upload(id_, owner, *slices);
 }
 
+// All nodes hold their copies by now, and the time of those shows how slow the network and the
+// machines are. The race starts once a collection could have ended.
 void FenceRound::handle_collect_request() {
+  is_awaiting_backup_ = true;
+  const Duration copy_time = services_.tree.mesh.get_scheduler().get_time() - stream_start_time_;
+  const Duration timeout = std::max(min_backup_timeout_, kTablesPerCopyShare * copy_time);
+  backup_timer_.start(timeout - copy_time, [this] { start_race(); });
+  check_transfer();
+}
+
+void FenceRound::start_race() {
   FenceStream* stream = services_.streams.find_stream(id_);
   if (stream == nullptr) return;
   is_racing_backup_ = true;
@@ -253,27 +263,13 @@ void FenceRound::cast_stream_votes(const FenceStream& stream) {
   const bool is_pending = state == UploadState::kPending;
   const bool has_failed = state == UploadState::kFailed;
   Reducer& reducer = services_.tree.reducer;
-  if (is_racing_backup_) {
+  if (is_awaiting_backup_) {
     if (is_pending) return;
     reducer.cast_vote(id_, nodes_, make_frame(wire::FenceBackupVoteT{.lacks_backup = has_failed}));
-  } else if (stream.holds_copies() && (!is_pending || has_backup_timed_out_)) {
+  } else if (stream.holds_copies() && (!is_pending || min_backup_timeout_ > Duration::zero())) {
     const wire::FenceStreamVoteT vote{.lacks_backup = has_failed, .is_backup_late = is_pending};
     reducer.cast_vote(id_, nodes_, make_frame(vote));
-  } else if (stream.holds_copies()) {
-    start_backup_timer();
   }
-}
-
-// The backup is late once a collection could have ended. The time of the copies shows how slow
-// the network and the machines are; a collection would only add to their load.
-void FenceRound::start_backup_timer() {
-  const Duration min_timeout = std::exchange(min_backup_timeout_, {});
-  if (min_timeout == Duration::zero()) return;
-  const Duration copy_time = services_.tree.mesh.get_scheduler().get_time() - stream_start_time_;
-  backup_timer_.start(std::max(min_timeout, kTablesPerCopyShare * copy_time) - copy_time, [this] {
-    has_backup_timed_out_ = true;
-    check_transfer();
-  });
 }
 
 void FenceRound::schedule_retry(std::function<void()> task) {
@@ -283,6 +279,7 @@ void FenceRound::schedule_retry(std::function<void()> task) {
 void FenceRound::handle_confirm_request(const wire::FenceConfirmRequestT& request) {
   mark_known_to_root();
   retry_timer_.cancel();
+  backup_timer_.cancel();
   has_entered_ = true;  // the root takes no further enter vote
   inline_slices_ = request.slices;
   if (!services_.store.store_slices(request.slices, request.data)) faults_.is_limit_exceeded = true;

@@ -57,7 +57,7 @@ class FenceRound {
   void start_stream(const wire::FenceTransferRequestT& request);
   void start_uploads(const IndexSet& owners);
   void cast_stream_votes(const FenceStream& stream);
-  void start_backup_timer();
+  void start_race();
   size_t get_max_unreserved_bytes() const;
   void start_collection(const wire::FenceTransferRequestT& request);
   // The versions of the blocks in own_slices_.
@@ -79,13 +79,13 @@ class FenceRound {
   IndexSet uploaded_owners_;  // whose contributions this node uploads
   FenceFaults faults_;
   TimePoint stream_start_time_;
-  Duration min_backup_timeout_{};  // zero if there is none, or backup_timer_ has started
+  Duration min_backup_timeout_{};  // zero if no collection may race with the uploads
   bool has_entered_ = false;
   bool has_contributed_ = false;
   bool has_pulled_copies_ = false;
   bool is_transfer_requested_ = false;
-  bool has_backup_timed_out_ = false;
-  bool is_racing_backup_ = false;  // the table is collected beside the uploads
+  bool is_awaiting_backup_ = false;  // the root has all copies' votes, and lacks some uploads
+  bool is_racing_backup_ = false;    // the table is collected beside the uploads
   bool has_confirmed_ = false;
   bool is_known_to_root_ = false;
   Timer notice_timer_;

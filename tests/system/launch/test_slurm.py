@@ -35,6 +35,7 @@ def test_batch_script_runs_jobs_in_a_row_and_side_by_side(banyan, slurm, tmp_pat
     assert (tmp_path / "finished").exists(), (tmp_path / "slurm-1.out").read_text()
 
 
+@pytest.mark.cpu_count(4)  # A step whose tasks get no CPU for 0.4 s is split.
 def test_one_step_lasts_for_the_job_and_survives_a_lost_node(banyan, slurm, tmp_path):
     script = "echo ready; until [ -e go ]; do sleep 0.1; done"
     job = banyan.start_job(

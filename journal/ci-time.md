@@ -78,3 +78,19 @@ The first run had these failures, apart from two wrong new tests:
 In the second run, two cases of `test_daemon_growth_with_all_windows_full` passed their 120 s under TSan. They need up to 440 s of CPU time, and the scheduler gave
 at most 4 CPUs; the first run had taken 89 and 103 s. A test now always gets twice its load, up to 8 CPUs, and the limit is unchanged. Two new tests that
 only count bytes and events of a large volume came near the harness's timeouts under TSan, and now run in the release build alone.
+
+## A machine that was 2.5 times as slow
+
+5f8a7ff3 passed in 1,659 s, and eight minutes later failed 46 of 1,840 tasks in 2,895 s on the same virtual machine. The 23 tasks whose figures survived had used about 2.4 times their usual CPU time,
+and `/proc/stat` showed 31,500 s of steal time since the boot. That CPU time excludes the steal time, so the two factors multiply. A test with a load of 1.0 on 2 CPUs needed 2.4 or more, and its daemons starved. Contention on the host is the likely cause; nothing recorded when the time was stolen.
+
+| Option | Verdict |
+|---|---|
+| Rerun a test whose CPUs were stolen | No: a retry also hides the product's races |
+| Longer deadlines, or none under sanitizers | No: they are the promises |
+| Multiply each recorded load by the measured slowdown | Kept. It also lowers our own demand on the host. At 2.5 the reservations grow 1.8 times |
+| Simulations at idle priority beside the tests | Removed. The host does not know that priority, and sees 32 busy CPUs. They now run first, which also measures the steal time before any deadline counts |
+| Every test under both sanitizers | Replaced: with the larger reservations it would not have fitted 90 minutes. By the cost tables, 53,400 reserved core-seconds fall to 37,100, or 66,600 at a slowdown of 2.5 |
+
+The price of the last row is coverage: a memory error that only one of TSan's tests provokes, or a race in one of ASan's, now needs `make test` with that preset alone.
+Every test still runs in the release build with its limits, and under one sanitizer unless it is `release_only`.

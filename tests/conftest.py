@@ -72,17 +72,21 @@ def pytest_runtest_makereport(item, call):
 
 
 def pytest_addoption(parser):
-    parser.addoption("--list-file", type=Path, help="write each test's id and minimum CPU count")
+    parser.addoption("--list-file", type=Path, help="write each test's id and scheduling needs")
     parser.addoption("--duration-file", type=Path, help="write each test's duration")
+
+
+def describe_test(item):
+    cpu_counts = [mark.args[0] for mark in item.iter_markers("cpu_count")]
+    return {
+        "min_cpu_count": max(cpu_counts, default=1),
+        "uses_threads": item.get_closest_marker("uses_threads") is not None,
+    }
 
 
 def pytest_collection_finish(session):
     if path := session.config.getoption("list_file"):
-        cpu_counts = {
-            item.nodeid: max((mark.args[0] for mark in item.iter_markers("cpu_count")), default=1)
-            for item in session.items
-        }
-        path.write_text(json.dumps(cpu_counts))
+        path.write_text(json.dumps({item.nodeid: describe_test(item) for item in session.items}))
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -1,6 +1,5 @@
 """Runs commands on disjoint sets of CPUs, the longest first, and measures them."""
 
-import contextlib
 import ctypes
 import os
 import select
@@ -12,8 +11,14 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from cost_table import Cost
+from slowdown import SlowdownMeter
+
 PR_SET_CHILD_SUBREAPER = 36
 RESULT_FORMAT = struct.Struct("idd")
+# A task gets at least twice its average load, because its processes run in bursts.
+CPU_COUNTS_BY_MAX_LOAD = {0.3: 1, 1.0: 2, 2.0: 4}
+MAX_CPU_COUNT = 8
 
 
 @dataclass(eq=False)
@@ -22,13 +27,20 @@ class Task:
     command: Sequence[object]
     environment: Mapping[str, str]
     log_path: Path
-    cpu_count: int  # 0 takes only the time that other tasks leave, on all CPUs
-    expected_duration_s: float
+    min_cpu_count: int
+    cost: Cost
+
+    def get_cpu_count(self, slowdown: float) -> int:
+        load = self.cost.load * slowdown
+        counts = (count for max_load, count in CPU_COUNTS_BY_MAX_LOAD.items() if load <= max_load)
+        return max(self.min_cpu_count, next(counts, MAX_CPU_COUNT))
 
 
 @dataclass
 class Result:
     task: Task
+    cpu_count: int
+    slowdown: float  # at the task's end
     exit_status: int
     duration_s: float
     cpu_time_s: float
@@ -42,17 +54,9 @@ class RunningTask:
     expected_end_time: float
 
 
-def set_idle_priority() -> None:
-    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-    # The policy applies only within the session's autogroup, if the kernel has those.
-    with contextlib.suppress(OSError):
-        Path("/proc/self/autogroup").write_text("19")
-
-
 def supervise_task(task: Task, cpus: Sequence[int]) -> bytes:
     """Adopts the task's orphans, so that the CPU time includes detached daemons."""
-    if cpus:
-        os.sched_setaffinity(0, cpus)
+    os.sched_setaffinity(0, cpus)
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     start_time = time.monotonic()
     with task.log_path.open("w") as log_file:
@@ -63,7 +67,6 @@ def supervise_task(task: Task, cpus: Sequence[int]) -> bytes:
             stdout=log_file,
             stderr=log_file,
             start_new_session=True,
-            preexec_fn=None if cpus else set_idle_priority,  # noqa: PLW1509 (one thread)
         )
     try:
         while (reaped := os.wait())[0] != process.pid:
@@ -84,18 +87,21 @@ class CpuScheduler:
         self._cpu_count = len(cpus)
         self._free_cpus = sorted(cpus)
         self._running_by_descriptor: dict[int, RunningTask] = {}
+        self._meter = SlowdownMeter()
+        self._slowdown = 1.0
 
     def run_tasks(self, tasks: Sequence[Task]) -> Iterator[Result]:
-        for task in tasks:
-            task.cpu_count = min(task.cpu_count, self._cpu_count)
-        pending = sorted(tasks, key=lambda task: -task.expected_duration_s)
+        pending = sorted(tasks, key=lambda task: -task.cost.duration_s)
         while pending or self._running_by_descriptor:
-            while pending and pending[0].cpu_count <= len(self._free_cpus):
+            while pending and self._get_cpu_count(pending[0]) <= len(self._free_cpus):
                 self._start_task(pending.pop(0))
             if pending:
                 self._backfill(pending)
             for descriptor in select.select(list(self._running_by_descriptor), [], [])[0]:
                 yield self._finish_task(descriptor)
+
+    def _get_cpu_count(self, task: Task) -> int:
+        return min(task.get_cpu_count(self._slowdown), self._cpu_count)
 
     def _backfill(self, pending: list[Task]) -> None:
         """Starts the tasks that should end before pending[0] has its CPUs."""
@@ -103,17 +109,17 @@ class CpuScheduler:
         running_tasks = self._running_by_descriptor.values()
         for running in sorted(running_tasks, key=lambda running: running.expected_end_time):
             free_count += len(running.cpus)
-            if free_count >= pending[0].cpu_count:
+            if free_count >= self._get_cpu_count(pending[0]):
                 break
         gap_s = running.expected_end_time - time.monotonic()
         for task in pending[1:]:
-            if task.cpu_count <= len(self._free_cpus) and task.expected_duration_s <= gap_s:
+            if self._get_cpu_count(task) <= len(self._free_cpus) and task.cost.duration_s <= gap_s:
                 pending.remove(task)
                 self._start_task(task)
 
     def _start_task(self, task: Task) -> None:
-        cpus = self._free_cpus[: task.cpu_count]
-        del self._free_cpus[: task.cpu_count]
+        cpus = self._free_cpus[: self._get_cpu_count(task)]
+        del self._free_cpus[: len(cpus)]
         read_descriptor, write_descriptor = os.pipe()
         if (pid := os.fork()) == 0:
             try:
@@ -121,7 +127,7 @@ class CpuScheduler:
             finally:
                 os._exit(0)
         os.close(write_descriptor)
-        end_time = time.monotonic() + task.expected_duration_s
+        end_time = time.monotonic() + task.cost.duration_s
         self._running_by_descriptor[read_descriptor] = RunningTask(task, pid, cpus, end_time)
 
     def _finish_task(self, descriptor: int) -> Result:
@@ -132,4 +138,8 @@ class CpuScheduler:
         if not data:
             raise RuntimeError(f"could not run {running.task.name}")
         self._free_cpus = sorted(self._free_cpus + running.cpus)
-        return Result(running.task, *RESULT_FORMAT.unpack(data))
+        exit_status, duration_s, cpu_time_s = RESULT_FORMAT.unpack(data)
+        self._meter.add_task(cpu_time_s, running.task.cost.duration_s * running.task.cost.load)
+        self._slowdown = self._meter.measure_slowdown()
+        cpu_count = len(running.cpus)
+        return Result(running.task, cpu_count, self._slowdown, exit_status, duration_s, cpu_time_s)

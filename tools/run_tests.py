@@ -11,20 +11,36 @@ import subprocess
 import sys
 import tempfile
 import time
+import zlib
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
+from statistics import median
 
+from cost_table import Cost, CostTable, get_file_name
 from cpu_scheduler import CpuScheduler, Result, Task
-from test_costs import Cost, CostTable, get_file_name
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[1]
 REPORT_LINE_COUNT = 60
 MAX_BATCH_DURATION_S = 20  # Short tests of one file share a pytest process and its fixtures.
 MIN_BATCH_CPU_COUNT = 2
 UNIT_TEST_CPU_COUNT = 4
-UNIT_TEST_DURATION_S = 60
-VIRTUAL_TIME_TEST_DURATION_S = 1800
+UNIT_TEST_COST = Cost(duration_s=60, load=0)
+# They have no deadlines, and run first, while the scheduler measures the machine's slowdown.
+VIRTUAL_TIME_TEST_COST = Cost(duration_s=1800, load=0)
+# The presets that share the system tests if both run. Most of banyan has a single thread.
+SHARING_PRESETS = ("asan", "asan", "asan", "tsan")
 PYTEST_COMMAND = (sys.executable, "-m", "pytest", "-p", "no:cacheprovider", "-p", "no:xdist")
+
+
+@dataclass(frozen=True)
+class ListedTest:
+    min_cpu_count: int
+    uses_threads: bool
+
+
+def choose_sanitizer_preset(test_id: str) -> str:
+    return SHARING_PRESETS[zlib.crc32(test_id.encode()) % len(SHARING_PRESETS)]
 
 
 class Build:
@@ -39,6 +55,7 @@ class Build:
         self._temporary_directory = temporary_directory
         self._costs = CostTable(PROJECT_DIRECTORY / f"tests/costs/{self.preset}.tsv")
         self._measured_costs: dict[str, Cost] = {}
+        self._omitted_ids: set[str] = set()
         self._task_indexes = itertools.count()
         cache = (self.directory / "CMakeCache.txt").read_text()
         self._has_sanitizers = bool(re.search(r"^BANYAN_SANITIZERS:STRING=.", cache, re.MULTILINE))
@@ -56,23 +73,35 @@ class Build:
 
     def make_ctest_tasks(self, job_count: int) -> list[Task]:
         command = ["ctest", "--test-dir", self.directory, "--output-on-failure", "--no-tests=error"]
+        job_count = -(-job_count // 2)  # The simulations of two presets run side by side.
         return [
             self._make_task(
                 "unit tests",
                 [*command, "-j", UNIT_TEST_CPU_COUNT, "-LE", "virtual_time", "--timeout", 600],
                 UNIT_TEST_CPU_COUNT,
-                UNIT_TEST_DURATION_S,
+                UNIT_TEST_COST,
             ),
-            self._make_task(  # They have no deadlines, so they need no CPUs of their own.
+            self._make_task(
                 "virtual-time tests",
                 [*command, "-j", job_count, "-L", "virtual_time", "--timeout", 3600],
-                0,
-                VIRTUAL_TIME_TEST_DURATION_S,
+                job_count,
+                VIRTUAL_TIME_TEST_COST,
             ),
         ]
 
-    def make_pytest_tasks(self, selection: Sequence[str], marker_filter: str) -> Iterator[Task]:
-        min_cpu_counts = self._list_tests(selection, marker_filter)
+    def make_pytest_tasks(
+        self, selection: Sequence[str], marker_filter: str, is_sharing: bool
+    ) -> Iterator[Task]:
+        min_cpu_counts = {}
+        for test_id, test in self._list_tests(selection, marker_filter).items():
+            if (
+                not is_sharing
+                or test.uses_threads
+                or choose_sanitizer_preset(test_id) == self.preset
+            ):
+                min_cpu_counts[test_id] = test.min_cpu_count
+            else:
+                self._omitted_ids.add(test_id)
         batches: list[list[str]] = []
         short_tests = []
         for test_id, min_cpu_count in min_cpu_counts.items():
@@ -91,8 +120,8 @@ class Build:
             task = self._make_task(
                 test_ids[0] + (f" and {len(test_ids) - 1} more" if test_ids[1:] else ""),
                 [],
-                max(cost.get_cpu_count(), min_cpu_counts[test_ids[0]]),
-                cost.duration_s * len(test_ids),
+                min_cpu_counts[test_ids[0]],
+                Cost(cost.duration_s * len(test_ids), cost.load),
             )
             task.command = [
                 *(*PYTEST_COMMAND, "--quiet", "-rfEsX", *test_ids),
@@ -110,9 +139,9 @@ class Build:
                 self._measured_costs[test_id] = Cost(float(duration_s), load)
 
     def write_costs(self) -> None:
-        self._costs.write_measurements(self._measured_costs)
+        self._costs.write_measurements(self._measured_costs, self._omitted_ids)
 
-    def _list_tests(self, selection: Sequence[str], marker_filter: str) -> dict[str, int]:
+    def _list_tests(self, selection: Sequence[str], marker_filter: str) -> dict[str, ListedTest]:
         if self._has_sanitizers:
             marker_filter += " and not release_only"
         path = self._log_directory / "tests.json"
@@ -126,22 +155,24 @@ class Build:
         )
         if collection.returncode not in (0, 5):  # 5: no test is selected
             sys.exit(collection.stdout + collection.stderr)
-        return dict(json.loads(path.read_text()))
+        return {test_id: ListedTest(**row) for test_id, row in json.loads(path.read_text()).items()}
 
     def _make_task(
-        self, name: str, command: Sequence[object], cpu_count: int, duration_s: float
+        self, name: str, command: Sequence[object], min_cpu_count: int, cost: Cost
     ) -> Task:
         log_path = self._log_directory / f"{next(self._task_indexes)}.log"
         name = f"{self.preset}: {name}"
-        return Task(name, command, self._environment, log_path, cpu_count, duration_s)
+        return Task(name, command, self._environment, log_path, min_cpu_count, cost)
 
 
 def report_result(result: Result) -> list[str]:
     """Prints the result, and returns its lines for the summary."""
     log = result.task.log_path.read_text(errors="replace")
     outcome = "passed" if result.exit_status == 0 else "FAILED"
-    usage = f"{result.duration_s:.0f} s, {result.cpu_time_s:.0f} s of CPU time"
-    line = f"{outcome} {result.task.name} ({usage}, {result.task.cpu_count or 'idle'} CPUs)"
+    usage = (
+        f"{result.duration_s:.0f} s, {result.cpu_time_s:.0f} s of CPU time, {result.cpu_count} CPUs"
+    )
+    line = f"{outcome} {result.task.name} ({usage}, slowdown {result.slowdown:.1f})"
     print(log + line if result.exit_status != 0 else line, flush=True)
     details = re.findall(r"^(?:FAILED|ERROR|SKIPPED|XPASS) .*|^\t *\d+ - .*", log, re.MULTILINE)
     return ([line] if result.exit_status != 0 else []) + [f"  {text}" for text in details]
@@ -165,15 +196,19 @@ def parse_arguments() -> argparse.Namespace:
 def run_tests(arguments: argparse.Namespace, builds: Sequence[Build]) -> bool:
     marker_filter = "known_issue" if arguments.known_issues else "not known_issue"
     tasks: list[Task] = []
+    has_sharing_presets = {build.preset for build in builds} >= set(SHARING_PRESETS)
     for build in builds:
-        tasks += build.make_pytest_tasks(arguments.select or ["tests"], marker_filter)
+        is_sharing = has_sharing_presets and build.preset in SHARING_PRESETS
+        tasks += build.make_pytest_tasks(arguments.select or ["tests"], marker_filter, is_sharing)
         if not arguments.known_issues and not arguments.select:
             tasks += build.make_ctest_tasks(arguments.job_count)
     start_time = time.monotonic()
     summary_lines = []
+    slowdowns = [1.0]
     failure_count = 0
     for result in CpuScheduler(list(os.sched_getaffinity(0))).run_tasks(tasks):
         summary_lines += report_result(result)
+        slowdowns.append(result.slowdown)
         failure_count += result.exit_status != 0
         for build in builds:
             build.add_measurements(result)
@@ -185,7 +220,9 @@ def run_tests(arguments: argparse.Namespace, builds: Sequence[Build]) -> bool:
             print(f"Sanitizer report {path}:", *lines, sep="\n")
             summary_lines.append(f"FAILED: sanitizer report {path}")
             failure_count += 1
+    summary_lines.sort(key=lambda line: "SKIPPED" not in line)  # A log's last lines name failures.
     print("\nSummary", *summary_lines, sep="\n")
+    print(f"Slowdown: median {median(slowdowns):.1f}, maximum {max(slowdowns):.1f}")
     print(f"{len(tasks)} tasks, {failure_count} failures, {time.monotonic() - start_time:.0f} s")
     return bool(tasks) and failure_count == 0
 

@@ -70,6 +70,7 @@ def assert_ranks_passed(result, rank_count, exit_status=0):
         "event_descriptor_is_exact_beside_another_thread",
     ],
 )
+@pytest.mark.uses_threads
 def test_scenario_without_death(banyan, scenario):
     assert_ranks_passed(banyan.run_job(*PLACEMENT, SCENARIOS, scenario), 4)
 

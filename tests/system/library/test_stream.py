@@ -47,6 +47,7 @@ def test_values_of_one_mebibyte_are_fetched(banyan):
 @pytest.mark.parametrize(
     "scenario", ["threads_fetch_concurrently", "corrupt_mailbox_gives_no_wrong_value"]
 )
+@pytest.mark.uses_threads
 def test_burst_of_fetches(banyan, scenario):
     result = banyan.run_job(
         *("--local-nodes", 32, "--ppn", 8, "--fence-data", "stream"),

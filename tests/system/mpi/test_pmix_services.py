@@ -82,6 +82,7 @@ def test_event_reaches_nodes_whose_clients_start_later(mpi, client, tmp_path):
     assert result.assert_success().get_sorted_lines() == expected_lines
 
 
+@pytest.mark.uses_threads
 def test_event_that_races_with_registrations_arrives_once(mpi, client):
     script = '[ $BANYAN_RANK -lt 4 ] || sleep 0.5; exec "$@" unordered-event'
     result = mpi.run_job("--local-nodes=3", "--ppn=2", "sh", "-c", script, "sh", *client)

@@ -10,19 +10,12 @@ from pathlib import Path
 from statistics import fmean
 
 MIN_LONG_TEST_DURATION_S = 4
-# A test gets at least twice its average load, because its processes run in bursts.
-CPU_COUNTS_BY_MAX_LOAD = {0.3: 1, 1.0: 2, 2.0: 4}
-MAX_CPU_COUNT = 8
 
 
 @dataclass(frozen=True)
 class Cost:
     duration_s: float
     load: float  # the average number of busy CPUs
-
-    def get_cpu_count(self) -> int:
-        counts = (count for load, count in CPU_COUNTS_BY_MAX_LOAD.items() if self.load <= load)
-        return next(counts, MAX_CPU_COUNT)
 
 
 UNKNOWN_COST = Cost(duration_s=MIN_LONG_TEST_DURATION_S, load=2)
@@ -48,13 +41,14 @@ class CostTable:
         name = test_id if self.is_long(test_id) else get_file_name(test_id)
         return self._costs.get(name, UNKNOWN_COST)
 
-    def write_measurements(self, costs_by_test_id: dict[str, Cost]) -> None:
-        """Replaces the rows of the files that have a measured test."""
+    def write_measurements(self, costs_by_test_id: dict[str, Cost], omitted_ids: set[str]) -> None:
+        """Replaces the rows of the files that have a measured test, except those of omitted_ids."""
         measured_files = set(map(get_file_name, costs_by_test_id))
         groups = defaultdict(list)
         for name, cost in self._costs.items():
             file_name = get_file_name(name)
-            if file_name not in measured_files and Path(file_name).exists():
+            is_replaced = file_name in measured_files and name not in omitted_ids
+            if not is_replaced and Path(file_name).exists():
                 groups[name].append(cost)
         for test_id, cost in costs_by_test_id.items():
             is_long = cost.duration_s >= MIN_LONG_TEST_DURATION_S

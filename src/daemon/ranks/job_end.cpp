@@ -59,6 +59,7 @@ void JobProcesses::poll_descendants(milliseconds delay) {
       waiting_time_ += delay;
     } else if (!is_suspended_ && late_output_bytes_ > kMaxLateOutputBytesPerRank * ranks_.size()) {
       blocked_time_ += delay;
+      if (!descendants_->list_background_writers().empty()) writer_blocked_time_ += delay;
     }
     poll_descendants(std::min(2 * delay, kMaxPollDelay));
     if (state_ == State::kFlushingOutput) advance_state();
@@ -93,7 +94,7 @@ bool JobProcesses::await_output() {
   // can miss a descendant that forks and exits, so this grace period may exceed filter_timeout_.
   if (!descendants_->has_output_holder()) return elapsed_time < last_writer_time_ + kGracePeriod;
   last_writer_time_ = elapsed_time;
-  if (elapsed_time < filter_timeout_) return true;
+  if (waiting_time_ + writer_blocked_time_ < filter_timeout_) return true;
   if (waiting_time_ < filter_timeout_ && descendants_->list_background_writers().empty()) {
     return true;
   }

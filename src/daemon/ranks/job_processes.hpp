@@ -202,6 +202,9 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   std::chrono::milliseconds waiting_time_{};
   // The backpressure that counts for background writers, but not for filters.
   std::chrono::milliseconds blocked_time_{};
+  // The part of it in which a background writer existed. A filter that closes its descriptors one
+  // by one at its exit resembles one for a moment, which must not charge it with the earlier time.
+  std::chrono::milliseconds writer_blocked_time_{};
   size_t late_output_bytes_ = 0;                  // read since the last exit
   std::chrono::milliseconds last_writer_time_{};  // the sum of both times at the last holder
   std::set<std::string> reported_names_;          // of killed descendants

@@ -64,6 +64,16 @@ def test_blocked_filter_keeps_its_timeout_beside_an_idle_descendant(banyan):
     job.wait_for_exit().assert_success()
 
 
+def test_blocked_filter_keeps_its_timeout_while_it_closes_its_streams(banyan):
+    """As xargs and gzip do at their exits, it closes stdin and stdout before stderr."""
+    script = "echo > >(read; head -c 8M /dev/zero; exec sleep 0.3 <&- >&-)"
+    job = banyan.start_job("--filter-timeout", 2, "bash", "-c", script, stdout=subprocess.PIPE)
+    first_output = job.process.stdout.read(2 << 20)
+    time.sleep(3)
+    assert len(first_output + job.process.stdout.read()) == 8 << 20
+    job.wait_for_exit().assert_success()
+
+
 def test_failed_job_does_not_wait_for_the_kill_timeout(banyan):
     script = "sleep 600 & (sleep 0.3; echo saved) & exit 3"
     result = banyan.run_job("--kill-timeout", 60, "sh", "-c", script, timeout_s=20)

@@ -88,7 +88,9 @@ class CpuScheduler:
         self._free_cpus = sorted(cpus)
         self._running_by_descriptor: dict[int, RunningTask] = {}
         self._meter = SlowdownMeter()
-        self._slowdown = 1.0
+        # steal_cpu_time.py sets it, because the kernel reports that tool's bursts as no steal time.
+        self._emulated_slowdown = float(os.getenv("EMULATED_SLOWDOWN", "1"))
+        self._slowdown = self._emulated_slowdown
 
     def run_tasks(self, tasks: Sequence[Task]) -> Iterator[Result]:
         pending = sorted(tasks, key=lambda task: -task.cost.duration_s)
@@ -140,6 +142,6 @@ class CpuScheduler:
         self._free_cpus = sorted(self._free_cpus + running.cpus)
         exit_status, duration_s, cpu_time_s = RESULT_FORMAT.unpack(data)
         self._meter.add_task(cpu_time_s, running.task.cost.duration_s * running.task.cost.load)
-        self._slowdown = self._meter.measure_slowdown()
+        self._slowdown = self._emulated_slowdown * self._meter.measure_slowdown()
         cpu_count = len(running.cpus)
         return Result(running.task, cpu_count, self._slowdown, exit_status, duration_s, cpu_time_s)

@@ -2,7 +2,7 @@
 """Runs a command while its CPUs are unavailable in random bursts, as under a busy hypervisor.
 
 One SCHED_FIFO process per CPU of the affinity mask takes the time, so this needs CAP_SYS_NICE.
-Those processes exit with this one.
+Those processes exit with this one. EMULATED_SLOWDOWN tells run_tests.py how many CPUs to assign.
 """
 
 import argparse
@@ -57,7 +57,8 @@ def main() -> int:
             start_burst_process(cpu, arguments.fraction)
     except PermissionError:
         sys.exit("SCHED_FIFO needs CAP_SYS_NICE")
-    return subprocess.call(arguments.command)
+    slowdown = str(1 / (1 - arguments.fraction))
+    return subprocess.call(arguments.command, env={"EMULATED_SLOWDOWN": slowdown, **os.environ})
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 from harness.job import Job, Result
 from harness.mock_ssh import MockSsh
 from harness.network import Namespace, Network
-from harness.paths import BANYAN, BANYAN_BENCH, BUILD_DIRECTORY, IS_SANITIZER_BUILD
+from harness.paths import BANYAN, BANYAN_BENCH, BUILD_DIRECTORY, IS_SANITIZER_BUILD, IS_TSAN_BUILD
 from harness.repetition import scale_repeat_count
 from harness.resident_tree import ResidentTree
 from harness.runner import Runner
@@ -14,6 +14,7 @@ __all__ = [
     "BANYAN_BENCH",
     "BUILD_DIRECTORY",
     "IS_SANITIZER_BUILD",
+    "IS_TSAN_BUILD",
     "Job",
     "MockSsh",
     "Namespace",

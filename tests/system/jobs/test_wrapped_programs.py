@@ -8,7 +8,7 @@ from harness.paths import BUILD_DIRECTORY
 
 # Rank 1's wrapper exits with its program's status, once the file `release` exists.
 WRAPPER = """
-[ $BANYAN_RANK = 0 ] && exec "$@"
+[ $BANYAN_RANK = 1 ] || exec "$@"
 "$@"; status=$?; touch crashed
 until [ -e release ]; do sleep 0.05; done
 echo saved; exit $status
@@ -32,10 +32,11 @@ print(subprocess.run(sys.argv[1:], check=False).returncode)
 """
 
 
-def start_wrapped_job(banyan, tmp_path, *options, program=None):
+def start_wrapped_job(banyan, tmp_path, *options, program=None, node_count=2):
     program = program or [BUILD_DIRECTORY / "tests/programs/wrapped_program"]
     command = ["sh", "-c", WRAPPER, "sh", *program]
-    return banyan.start_job("--local-nodes", 2, "--ppn", 1, *options, *command, cwd=tmp_path)
+    placement = ["--local-nodes", node_count, "--ppn", 1]
+    return banyan.start_job(*placement, *options, *command, cwd=tmp_path)
 
 
 def wait_for_fence(job):
@@ -70,13 +71,14 @@ def test_signal_does_not_wait_for_the_wrapper(banyan, tmp_path):
 
 
 def test_lost_node_does_not_wait_for_the_wrapper(banyan, tmp_path):
-    job = start_wrapped_job(banyan, tmp_path)
+    """Rank 2 aborts too, because rank 0's abort may be lost with its node."""
+    job = start_wrapped_job(banyan, tmp_path, node_count=3)
     daemon = job.find_daemon(0)
-    wait_for_fence(job)
+    job.wait_for_output("lost\n", 2)
     daemon.kill()
     result = job.wait_for_exit(15)
     assert result.exit_status in {1, 125}  # the crash may precede the acknowledgement of the death
-    assert "node 0" in result.stderr and result.stdout == "lost\n"
+    assert "node 0" in result.stderr and result.stdout == "lost\n" * 2
 
 
 def test_next_program_follows_one_that_no_rank_has_finalized(banyan):

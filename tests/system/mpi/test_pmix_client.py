@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import BUILD_DIRECTORY
+from harness import BUILD_DIRECTORY, IS_TSAN_BUILD
 from harness.mpi import (
     ALL_COMPILERS,
     CONDA_DIRECTORY,
@@ -73,8 +73,10 @@ def programs(tmp_path_factory):
     "scenario",
     [
         *("values", "utilities", "handlers", "invitation"),
-        # With TSan, banyan-hwloc cannot map the shared topology at its fixed address.
-        pytest.param("topology", marks=pytest.mark.release_only),
+        pytest.param(
+            "topology",
+            marks=pytest.mark.skipif(IS_TSAN_BUILD, reason="TSan's shadow memory has its address"),
+        ),
     ],
 )
 def test_calls(mpi, release, scenario):

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "core/base/scheduler.hpp"
+#include "core/job/failure_policy.hpp"
 #include "core/job/job_table.hpp"
 #include "core/store/segment.hpp"
 #include "os/io/temporary_path.hpp"
@@ -81,16 +82,14 @@ class JobContext {
   // Every fence that this node enters from now on brings all its values to every node.
   void disable_streaming();
   // MPI libraries ignore the status of their first barrier, so a failure ends the job instead. Only
-  // with FailurePolicy::Continue does a later fence, or any of another client, complete with a
+  // if continues_after_deaths() does a later fence, or any of another client, complete with a
   // failure.
   void enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed,
                    const FenceOptions& options);
   // Brings the records of stale ranks (StoreReader::is_stale) up to date. A full store ends the
   // job. `on_fetched` runs like a Continuation.
   void fetch_ranks(Rank reader, const IndexSet& owners, std::function<void()> on_fetched);
-  bool continues_after_deaths() const {
-    return job_.spec.failure_policy == wire::FailurePolicy::Continue;
-  }
+  bool continues_after_deaths() const { return banyan::continues_after_deaths(job_.spec); }
 
   // `node` is another node of the job.
   void send_to_node(NodeIndex node, Frame frame);

@@ -138,7 +138,8 @@ def test_container(run_recipe, tmp_path, library):
 def test_ulfm(run_recipe, tmp_path):
     compile_example("shrink", tmp_path, "openmpi5")
     result = run_recipe("Surviving a death with ULFM")
-    assert result.assert_failure(137, "rank 1").stdout == "3 survivors\n"
+    assert result.assert_success().stdout == "3 survivors\n"
+    assert "continued without rank 1" in result.stderr
 
 
 def test_jax(run_recipe):

@@ -78,6 +78,7 @@ class SettingApplier {
   bool has_option(std::string_view options) const {
     return std::ranges::any_of(split_fields(options, " "), [this](std::string_view option) {
       return command_.count(std::string(option)) != 0 ||
+             (option == "--on-failure" && request_.job.uses_ulfm) ||
              (option == "--ppn" && request_.placement.ranks_per_node) ||
              (option == "--distribution" && request_.placement.has_distribution) ||
              (option == "--cpus-per-rank" && request_.job.binding.cpus_per_rank);

@@ -65,10 +65,19 @@ void add_job_options(CLI::App& command, RunRequest& request) {
              "Limit on each node's key-value store, such as 4G");
   command.add_flag("--broadcast", job.broadcasts_programs,
                    "Send the program and its non-system shared libraries to every node");
-  add_option(command, "--on-failure", "POLICY", job.failure_policy,
-             make_choice_parser<wire::FailurePolicy>(
-                 {{"auto", Auto}, {"continue", Continue}, {"abort", Abort}}),
-             "After a rank's death: auto (default), continue or abort");
+  add_option(
+      command, "--on-failure", "POLICY", job.failure_policy,
+      make_choice_parser<wire::FailurePolicy>(
+          {{"auto", Auto}, {"continue", Continue}, {"tolerate", Tolerate}, {"abort", Abort}}),
+      "After a rank's death: auto (default), continue, tolerate (and succeed) or abort");
+  add_option(command, "--with-ft", "ulfm|no", job.uses_ulfm,
+             make_choice_parser<bool>({{"ulfm", true},
+                                       {"mpi", true},
+                                       {"yes", true},
+                                       {"true", true},
+                                       {"no", false},
+                                       {"false", false}}),
+             "ulfm: Open MPI's fault tolerance, and by default --on-failure tolerate");
   command.add_flag("--kill-on-bad-exit")
       ->description("--on-failure abort, or with =0 --on-failure continue");
   add_option(command, "--mpi", "TYPE", job.has_mpi_world, parse_mpi_type,
@@ -200,6 +209,7 @@ class RunParser {
                        command_.get_name());
     }
     apply_gpu_options(request_.job);
+    if (request_.job.uses_ulfm) enable_ulfm();
     apply_inherited_settings(command_, request_);
     apply_exported_variables();
     check_warning_signal(request_.job, has_option(job_options_, "--signal"));
@@ -339,6 +349,13 @@ class RunParser {
     program.arguments = segment.arguments;
     has_verbatim_arguments_ |= segment.is_verbatim;
     request_.job.programs.push_back(std::move(program));
+  }
+
+  void enable_ulfm() {
+    JobRequest& job = request_.job;
+    job.environment.insert(job.environment.begin(), "OMPI_MCA_mpi_ft_enable=1");
+    if (!has_option(job_options_, "--on-failure"))
+      job.failure_policy = wire::FailurePolicy::Tolerate;
   }
 
   // As in srun, the first --export also applies to the later programs that have none.

@@ -31,6 +31,7 @@ struct JobRequest {
 
   std::vector<ProgramRequest> programs;
   wire::FailurePolicy failure_policy = wire::FailurePolicy::Auto;
+  bool uses_ulfm = false;
   wire::FenceData fence_data = wire::FenceData::Auto;
   wire::PmixClient pmix_client = wire::PmixClient::Auto;
   wire::Framework framework = wire::Framework::None;

@@ -26,6 +26,14 @@ std::string format_table(const std::vector<Row>& rows, size_t first_column = 0) 
   return text;
 }
 
+std::string describe_outcome(const wire::JobFinishedT& result) {
+  if (result.exit_status != 0) return result.reason;
+  const IndexSet dead_ranks = IndexSet::from_wire(result.dead_ranks);
+  if (dead_ranks.empty()) return "succeeded";
+  return fmt::format("succeeded without rank{} {}", dead_ranks.size() == 1 ? "" : "s",
+                     dead_ranks.to_short_string());
+}
+
 }  // namespace
 
 std::string format_placement(const LaunchPlan& plan) {
@@ -57,7 +65,7 @@ std::string format_member_outcomes(const LaunchPlan& plan, const RunResult& resu
   for (const JobPlan& job : plan.jobs) {
     const wire::JobFinishedT finished = result.get_job_result(job.spec.job_id);
     rows.push_back({std::to_string(job.spec.member_index), std::to_string(finished.exit_status),
-                    finished.exit_status == 0 ? "succeeded" : finished.reason});
+                    describe_outcome(finished)});
     std::ranges::replace(rows.back().back(), '\n', ' ');
   }
   return format_table(rows);

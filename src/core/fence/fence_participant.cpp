@@ -1,5 +1,7 @@
 #include "core/fence/fence_participant.hpp"
 
+#include "core/job/failure_policy.hpp"
+
 namespace banyan {
 namespace {
 
@@ -358,8 +360,7 @@ void FenceParticipant::on_job_added(const Job& job) {
   }
   // First contacts are slow once the ranks start, so a job that probably streams connects now.
   const IndexSet& nodes = job.map.get_all_nodes();
-  const bool always_collects =
-      !job.spec.backup && job.spec.failure_policy == wire::FailurePolicy::Continue;
+  const bool always_collects = !job.spec.backup && continues_after_deaths(job.spec);
   if (may_stream(job) && !always_collects && nodes.size() > kHolderCount &&
       should_stream(job, job.map.get_rank_count() * kTypicalRankBytes, nodes,
                     job.map.get_all_ranks())) {

@@ -291,7 +291,7 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
   run.result.may_have_live_ranks |= run.phase != Phase::kPreparing;
   if (run.phase != Phase::kPreparing) wait_for_leases(run, lost_nodes - exited_nodes_);
   const bool is_launching = run.phase < Phase::kRunning;
-  const IndexSet new_nodes = lost_nodes - run.failures.get_lost_nodes();  // for a new root
+  const IndexSet new_nodes = lost_nodes - run.get_lost_nodes();  // for a new root
   const wire::FailureT loss{
       .kind = wire::FailureKind::NodeLoss,
       .exit_status = kLaunchFailureStatus,
@@ -299,7 +299,8 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
       .nodes = new_nodes.to_wire(),
       .dead_ranks = run.job.map.get_ranks(lost_nodes).to_wire(),
       .ends_job = is_launching || run.job.spec.failure_policy == wire::FailurePolicy::Abort};
-  const bool is_first = run.failures.empty();
+  JobFailures& failures = run.select_failures(loss);
+  const bool is_first = run.failures.empty() && &failures == &run.failures;
   if (!new_nodes.empty()) {
     const TimePoint now = tree_.mesh.get_scheduler().get_time();
     // The first round that a silent node has missed may have begun before its failure.
@@ -307,8 +308,8 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
         now - membership::get_failure_timeout(tree_.mesh.get_node_table().is_resident()) +
         membership::kSuspicionTimeout;
     const bool is_silent = ports_.get_unreachable_dead_nodes().contains(new_nodes);
-    run.failures.add_loss(loss, now, ports_.find_last_answer_time(new_nodes),
-                          is_silent ? std::optional(silence_time) : std::nullopt);
+    failures.add_loss(loss, now, ports_.find_last_answer_time(new_nodes),
+                      is_silent ? std::optional(silence_time) : std::nullopt);
   }
   apply_failure(run, loss, is_first);
   if (!is_first && !new_nodes.empty()) save_record(run);
@@ -422,7 +423,7 @@ std::chrono::milliseconds JobCoordinator::get_kill_timeout(const Run& run) const
 // ends the job only once no such exit is pending. A lost node must not hang the job, and ends that.
 void JobCoordinator::end_failed_job_if_due(Run& run) {
   const bool is_deferred = !run.nodes_with_pending_exit.empty() && run.phase != Phase::kEnding &&
-                           run.failures.get_lost_nodes().empty();
+                           run.get_lost_nodes().empty();
   if (std::exchange(run.is_end_deferred, is_deferred) != is_deferred) {
     tree_.announcer.announce_frame(
         run.job.map.get_all_nodes(),

@@ -109,6 +109,7 @@ class JobCoordinator {
     Run(const Job& job, ControlTree& tree, Scheduler& scheduler)
         : job(job),
           failures(tree.mesh.get_view().get_term()),
+          tolerated_deaths(tree.mesh.get_view().get_term()),
           sync_points(tree, job, failures),
           warnings(JobWarnings::kMaxLineCount +
                    (job.spec.reports_cpu_masks ? job.map.get_all_nodes().size() : 0)),
@@ -126,10 +127,18 @@ class JobCoordinator {
       return phase == Phase::kPreparing || (phase == Phase::kStarting && !preparation_time);
     }
 
+    IndexSet get_lost_nodes() const {
+      return failures.get_lost_nodes() | tolerated_deaths.get_lost_nodes();
+    }
+    JobFailures& select_failures(const wire::FailureT& failure) {
+      return is_tolerated(job.spec, failure) ? tolerated_deaths : failures;
+    }
+
     const Job& job;
     Phase phase = Phase::kPreparing;
     wire::JobFinishedT result;  // without what follows from `failures` and `warnings`
     JobFailures failures;
+    JobFailures tolerated_deaths;  // they give the status only if no rank survives
     SyncPointSeries sync_points;
     JobWarnings warnings;
     IndexSet failed_ranks;              // dead ranks, without those that EndJob killed

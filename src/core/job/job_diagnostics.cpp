@@ -42,8 +42,8 @@ void JobCoordinator::add_root_failure(Run& run, const wire::FailureT& failure) {
 }
 
 void JobCoordinator::add_node_failure(Run& run, NodeIndex origin, const wire::FailureT& failure) {
-  const bool is_first = run.failures.empty();
-  run.has_unsaved_failures |= run.failures.add_node_failure(
+  const bool is_first = run.failures.empty() && !is_tolerated(run.job.spec, failure);
+  run.has_unsaved_failures |= run.select_failures(failure).add_node_failure(
       origin, failure, tree_.reporter.get_report_time(), tree_.mesh.get_scheduler().get_time());
   apply_failure(run, failure, is_first);
 }
@@ -65,7 +65,7 @@ void JobCoordinator::handle_failures(NodeIndex origin, const wire::RanksFailedT&
   Run* run = find_run(report.job_id);
   if (run == nullptr) return;
   const wire::FailureT failure = make_failure(run->job.map, report);
-  const bool is_first = run->failures.empty();
+  const bool is_first = run->failures.empty() && !is_tolerated(run->job.spec, failure);
   add_node_failure(*run, origin, failure);
   // On one node, the report is its own acknowledgement.
   if (is_first && run->job.map.get_all_nodes().size() > 1) {
@@ -110,14 +110,14 @@ void JobCoordinator::handle_node_error(NodeIndex origin, const wire::AbortJobT& 
 
 void JobCoordinator::handle_failure_age(NodeIndex origin, const wire::FailureAgeT& report) {
   Run* run = find_run(report.job_id);
-  if (run == nullptr || run->failures.empty() || !(report.failure || report.error)) return;
-  const wire::FailureTime previous_time = run->failures.get_failure_time();
-  run->failures.add_failure_age(origin,
-                                report.failure ? make_failure(run->job.map, *report.failure)
-                                               : make_failure(origin, *report.error),
-                                report, tree_.reporter.get_report_time());
-  run->has_unsaved_failures |=
-      run->failures.get_failure_time().time_us() != previous_time.time_us();
+  if (run == nullptr || !(report.failure || report.error)) return;
+  const wire::FailureT failure = report.failure ? make_failure(run->job.map, *report.failure)
+                                                : make_failure(origin, *report.error);
+  JobFailures& failures = run->select_failures(failure);
+  if (failures.empty()) return;
+  const wire::FailureTime previous_time = failures.get_failure_time();
+  failures.add_failure_age(origin, failure, report, tree_.reporter.get_report_time());
+  run->has_unsaved_failures |= failures.get_failure_time().time_us() != previous_time.time_us();
 }
 
 void JobCoordinator::report_failure(JobId job_id) {
@@ -164,17 +164,32 @@ wire::JobFinishedT JobCoordinator::make_result(const Run& run) const {
   result.job_id = run.job.id;
   result.warnings = run.warnings.get_lines();
   IndexSet dead_ranks = run.failed_ranks;
-  if (!run.failures.empty()) {
-    const wire::FailureT cause = run.failures.get_cause();
+  // Only a node that is live at the end confirms that its ranks have exited with 0.
+  const bool has_survivors = !(dead_ranks | run.job.map.get_ranks(run.get_lost_nodes()))
+                                  .contains(run.job.map.get_all_ranks());
+  const bool tolerates_deaths = has_survivors || !run.failures.empty();
+  const JobFailures& failures = tolerates_deaths ? run.failures : run.tolerated_deaths;
+  if (tolerates_deaths && !run.tolerated_deaths.empty() &&
+      !(dead_ranks.empty() && run.tolerated_deaths.get_lost_nodes().empty())) {
+    result.warnings.push_back(fmt::format(
+        "continued{}: {}",
+        dead_ranks.empty() ? ""
+                           : fmt::format(" without rank{} {}", dead_ranks.size() == 1 ? "" : "s",
+                                         dead_ranks.to_short_string()),
+        run.tolerated_deaths.format_reason(run.job.map, make_node_describer())));
+  }
+  if (!failures.empty()) {
+    const wire::FailureT cause = failures.get_cause();
     result.exit_status = cause.exit_status;
-    result.reason = run.failures.format_reason(run.job.map, make_node_describer());
+    result.reason = failures.format_reason(run.job.map, make_node_describer());
+    if (!tolerates_deaths) result.reason += "; no rank has survived";
     if (!run.killed_nodes.empty()) {
       result.reason += fmt::format(
           "; sent SIGKILL to ranks on {}, which had not exited in time (--kill-timeout)",
           describe_nodes(run.killed_nodes));
     }
     result.cause_nodes = cause.nodes;
-    result.failure_time = run.failures.get_failure_time();
+    result.failure_time = failures.get_failure_time();
     // A rank's own failure is no failure of the launch, although it can precede the JobStarted
     // vote.
     result.has_started |= cause.kind == wire::FailureKind::Rank;
@@ -187,7 +202,7 @@ wire::JobFinishedT JobCoordinator::make_result(const Run& run) const {
 // Every live node's ranks have succeeded in time, and only their votes were late.
 void JobCoordinator::withdraw_time_limit(Run& run) {
   if (run.failures.empty() || run.failures.get_cause().kind != wire::FailureKind::TimeLimit ||
-      run.is_output_discarded || !run.failures.get_lost_nodes().empty()) {
+      run.is_output_discarded || !run.get_lost_nodes().empty()) {
     return;
   }
   run.failures.withdraw_time_limit();

@@ -11,6 +11,7 @@
 #pragma once
 
 #include "core/collectives/control_tree.hpp"
+#include "core/job/failure_policy.hpp"
 #include "core/job/job_table.hpp"
 #include "wire/job_generated.h"
 #include "wire/launcher_generated.h"

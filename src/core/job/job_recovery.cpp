@@ -38,6 +38,10 @@ void JobCoordinator::save_record(Run& run) {
   record.killed_nodes = run.killed_nodes.to_wire();
   record.finished_ranks = run.finished_ranks.to_wire();
   record.failures = std::make_unique<wire::FailureRecordT>(run.failures.make_record());
+  if (!run.tolerated_deaths.empty()) {
+    record.tolerated_deaths =
+        std::make_unique<wire::FailureRecordT>(run.tolerated_deaths.make_record());
+  }
   record.warnings = std::make_unique<wire::WarningRecordT>(run.warnings.make_record());
   if (run.preparation_time) record.preparation_time_us = run.preparation_time->count();
   record.rendezvous_port = run.rendezvous_port;
@@ -92,6 +96,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   run.killed_nodes = IndexSet::from_wire(record.killed_nodes);
   run.finished_ranks = IndexSet::from_wire(record.finished_ranks);
   run.failures.restore_record(*record.failures);
+  if (record.tolerated_deaths) run.tolerated_deaths.restore_record(*record.tolerated_deaths);
   run.warnings.restore_record(*record.warnings);
   if (record.preparation_time_us) {
     run.preparation_time = Duration(*record.preparation_time_us);

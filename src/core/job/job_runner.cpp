@@ -356,6 +356,11 @@ void JobRunner::schedule_finish_relay(Run& run) {
 
 void JobRunner::add_failure(Run& run, wire::RanksFailedT failure) {
   if (!run.first_failed_rank) run.first_failed_rank = failure.rank;
+  // The root classifies a report as a whole.
+  if (run.unreported_failures &&
+      is_tolerated(run.job.spec, *run.unreported_failures) != is_tolerated(run.job.spec, failure)) {
+    report_failures(run);
+  }
   if (auto& batch = run.unreported_failures) {
     batch->dead_ranks.insert(batch->dead_ranks.end(), failure.dead_ranks.begin(),
                              failure.dead_ranks.end());

@@ -99,10 +99,9 @@ void JobRunner::on_session_terminated(JobId job_id, Rank rank, RankInterface int
   Run* run = find_run(job_id);
   if (run == nullptr || run->job.dead_local_ranks.contains(rank)) return;
   run->sessions.record_termination(rank);
-  const bool is_dead =
-      interface == RankInterface::kLibbanyan ||
-      job_table_.get_entered_ranks(job_id).contains(rank) ||
-      (run->job.spec.failure_policy == wire::FailurePolicy::Continue && !has_successor);
+  const bool is_dead = interface == RankInterface::kLibbanyan ||
+                       job_table_.get_entered_ranks(job_id).contains(rank) ||
+                       (continues_after_deaths(run->job.spec) && !has_successor);
   if (is_dead) report_program_death(job_id, rank);
 }
 

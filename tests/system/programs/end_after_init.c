@@ -1,5 +1,6 @@
-/* Usage: end_after_init exit|abort CODE
-   With "exit" every rank calls _exit. With "abort" the last rank prints a line and aborts the job.
+/* Usage: end_after_init exit|finalize|abort CODE
+   With "exit" every rank calls _exit, with "finalize" after banyan_finalize. With "abort" the last
+   rank prints a line and aborts the job.
  */
 #include <banyan.h>
 #include <stdio.h>
@@ -15,6 +16,7 @@ int main(int argument_count, char** arguments) {
   }
   const int exit_code = (int)strtol(arguments[2], NULL, 10);
   if (strcmp(arguments[1], "exit") == 0) _exit(exit_code);
+  if (strcmp(arguments[1], "finalize") == 0) return banyan_finalize() == BANYAN_OK ? exit_code : 99;
   if (info.rank == info.rank_count - 1) {
     puts("before the abort");
     banyan_abort(exit_code, "diverged");

@@ -102,3 +102,8 @@ The second was profiled.
 
 So a bypass still flattens the tree into the root, and each view costs work per child. That breaks the rule that suspicion creates no more load than the tree can carry. A second fixed parent,
 or a bound on the root's children, is the next design. The simulator's 16,000-node cases have no such long, rolling starvation, and need one first.
+
+## A million ranks on the full rig
+
+16,000 x 8 passes on the work rig, with bad hosts too. Does 16,000 x 64 pass at the target's 512 ranks per core, and which phase limits it? The work rig cannot say: it has a quarter of the cores,
+and too few machines to show the cost of first contacts, or of 2.1 GB into one backup.

@@ -107,3 +107,23 @@ or a bound on the root's children, is the next design. The simulator's 16,000-no
 
 16,000 x 8 passes on the work rig, with bad hosts too. Does 16,000 x 64 pass at the target's 512 ranks per core, and which phase limits it? The work rig cannot say: it has a quarter of the cores,
 and too few machines to show the cost of first contacts, or of 2.1 GB into one backup.
+
+The VM pool had at most 500 machines, so the rig was 489 four-core VMs with 33 nodes each (528 ranks per core, 137 spare nodes) and an 8-core launch host. The code is 5f8a7ff3. One launch each, with every value verified:
+**17.5 s** without faults, and **20.4 s** with `--spawn-faults 48,48,320,3s`; no daemon was paused. 16,000 x 1 took 4.9 s. The launcher exited 3 to 4 s later. The run cost 300 core-hours, of which the start was 205.
+
+I ran no floor probe. **An estimate of the limit is 3.5 s** without faults and 6.5 s with them: 0.7 s of spawns, 0.8 s in which the median machine started its ranks, 2 s for 136 MB of values per machine at 71 MB/s,
+and 3 s for the slowest host that is kept. It assumes that the backup overlaps the rest.
+
+| Phase | Half, s | 90% | Last | The first 90% | They waited for | The last 10% |
+|---|---|---|---|---|---|---|
+| **No faults:** first rank started | 2.10 | 2.12 | 2.16 | 2 / 7 / 2 / 3 / 87 | the commit (1.29 s), the vote | 1 / 9 / 2 / 13 / 75 |
+| Fence entered | 3.43 | 3.84 | 8.63 | 72 / 20 / 2 / 2 / 3 | | 52 / 19 / 4 / 22 / 2; the last machine lost 68% to the hypervisor |
+| Fence returned | 12.99 | 13.06 | 13.67 | 5 / 3 / 2 / 2 / 88 | **the backup** | 6 / 5 / 2 / 13 / 74 |
+| Values verified | 15.24 | 15.80 | 17.45 | 23 / 38 / 13 / 7 / 18 | fetches: 38 ms, the slowest 1% over 302 ms | 10 / 35 / 10 / 35 / 9 |
+| **Bad hosts:** first rank started | 4.71 | 4.74 | 4.79 | 1 / 4 / 1 / 2 / 93 | slow hosts and spares (4.12 s), the vote | 1 / 4 / 1 / 5 / 89 |
+| Fence entered | 5.51 | 5.75 | 6.48 | 71 / 19 / 3 / 2 / 4 | | 59 / 19 / 4 / 13 / 4 |
+| Fence returned | 16.42 | 16.49 | 16.68 | 4 / 3 / 1 / 1 / 90 | **the backup** | 5 / 4 / 2 / 8 / 81 |
+| Values verified | 18.39 | 18.84 | 20.39 | 24 / 39 / 14 / 6 / 18 | fetches: 38 ms, 252 ms | 15 / 35 / 11 / 24 / 14 |
+
+Half of the time is the backup's, with every machine idle. Its one thread spent 6.6 s in the kernel's first touch of 2.1 GB and 0.8 s decrypting, while its host was 85% idle over the profile's 30 s.
+The root sent 6 MB and used 29 MB of memory. One machine was suspected twice, for at most 0.6 s, and no node was lost. The bad hosts took 125 of the 137 spares, because 30 slow hosts were replaced too.

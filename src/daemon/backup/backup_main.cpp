@@ -6,8 +6,8 @@
 
 #include "core/backup/backup_server.hpp"
 #include "core/stream/stream_plan.hpp"
+#include "daemon/backup/private_segment.hpp"
 #include "daemon/entry_points.hpp"
-#include "daemon/node/shared_segment.hpp"
 #include "net/asio_scheduler.hpp"
 #include "net/tcp/listener.hpp"
 #include "net/tcp/network.hpp"
@@ -46,9 +46,8 @@ void serve_nodes(const wire::BackupTicketT& ticket) {
                                            .interface = ticket.interface,
                                            .first_port = ticket.first_port,
                                            .last_port = ticket.last_port});
-  const size_t limit_bytes = get_backup_limit_bytes();
-  BackupServer server(scheduler, network.get_transport(net::Service::kMesh),
-                      make_segment_factory(limit_bytes), limit_bytes);
+  BackupServer server(scheduler, network.get_transport(net::Service::kMesh), create_private_segment,
+                      get_backup_limit_bytes());
   wire::BackupLocationT location;
   location.endpoint = std::make_unique<Endpoint>(network.get_endpoint());
   location.incarnation = incarnation;

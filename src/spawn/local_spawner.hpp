@@ -15,8 +15,7 @@ class LocalSpawner final : public Spawner {
       : context_(context), shares_session_(shares_session) {}
 
   void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) override;
-  void start_daemon(const std::string& executable, wire::TicketT ticket,
-                    FailureHandler on_failure);
+  void start_daemon(const std::string& executable, wire::TicketT ticket, FailureHandler on_failure);
   void cancel_spawns() override { starters_.clear(); }
 
  private:

@@ -25,6 +25,7 @@ enum class FaultKind : uint8_t {
   kResetLinks,
   kDelayPackets,  // all of them, for `duration`
   kKillLauncher,
+  kStarveMachines,  // all that have nodes_per_machine nodes, again and again for `duration`
 };
 
 inline constexpr Duration kToleratedOutage = 3s;
@@ -105,6 +106,8 @@ struct Scenario {
   size_t store_limit_bytes = 0;    // as in JobSpec
   size_t backup_limit_bytes = size_t{4} << 30;
   std::optional<test::CostModel> costs;
+  uint32_t nodes_per_machine = 0;    // consecutive ones; 0: as `costs` assigns processes
+  size_t max_link_count = SIZE_MAX;  // of one process
   WorkloadOptions workload;
   bool is_resident = false;
   bool has_root_outage = false;     // which must start few root processes

@@ -32,6 +32,7 @@ SimulationResult run_simulation(const Scenario& scenario, TraceLevel trace_level
                                   make_pause_checker, make_death_checker, make_failover_checker}) {
     for (Context& job : jobs) job.observers.push_back(make_checker(job));
   }
+  context.observers.push_back(make_load_checker(context));
   if (make_observer) context.observers.push_back(make_observer(context));
   Cluster cluster(context);
   context.observers.push_back(make_fault_scheduler(context, cluster));

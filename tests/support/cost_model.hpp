@@ -18,6 +18,10 @@ struct CostModel {
   Duration connection_time = std::chrono::microseconds(400);  // TLS, besides its packets
   double cpu_bytes_per_second = 1e9;
   double network_bytes_per_second = 70e6;  // of a machine, in each direction
+  // While the ranks' start starves a machine of 64 nodes: each thread and the tunnel's process get
+  // this fraction of a CPU, and a thread that wakes waits for up to the delay.
+  int starvation_factor = 32;
+  Duration max_wakeup_delay = std::chrono::milliseconds(100);
 };
 
 inline Duration get_transfer_time(size_t byte_count, double bytes_per_second) {
@@ -48,9 +52,18 @@ class SharedResource {
 };
 
 struct SimulatedMachine {
+  // Returns when a packet that arrives at `time` has passed the tunnel, whose queue is FIFO.
+  TimePoint pass_tunnel(TimePoint time, Duration work) {
+    if (time >= starved_until) return time;
+    tunnel_busy_until = std::min(std::max(time, tunnel_busy_until) + work, starved_until);
+    return tunnel_busy_until;
+  }
+
   SharedResource cpus;
   SharedResource uplink;
   SharedResource downlink;
+  TimePoint starved_until;
+  TimePoint tunnel_busy_until;
 };
 
 }  // namespace banyan::test

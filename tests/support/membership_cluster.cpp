@@ -55,9 +55,7 @@ IndexSet MembershipCluster::draw_nodes(uint32_t count) {
   return nodes;
 }
 
-Tree MembershipCluster::get_tree() const {
-  return {get_node_count(), table_->get_radix(), get_view().dead_nodes, get_view().bypassed_nodes};
-}
+Tree MembershipCluster::get_tree() const { return get_view().make_control_tree(*table_); }
 
 IndexSet MembershipCluster::get_fenced_nodes() const {
   IndexSet nodes;

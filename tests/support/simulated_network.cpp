@@ -19,7 +19,7 @@ SimulatedProcess::SimulatedProcess(SimulatedNetwork& network, ProcessIndex index
       index_(index),
       incarnation_(1 + network.draw_integer(UINT64_MAX)),
       clock_offset_(network.draw_duration(std::chrono::hours(100))),
-      machine_(network.assign_machine(index)) {
+      machine_(&network.assign_machine(index)) {
   for (size_t service = 0; service < transports_.size(); ++service) {
     transports_[service] =
         std::make_unique<SimulatedTransport>(*this, static_cast<SimulatedService>(service));
@@ -92,8 +92,18 @@ void SimulatedProcess::cancel_task(TaskId task_id) {
 
 TimePoint SimulatedProcess::add_cpu_time(Thread& thread, Duration cpu_time) {
   counters_.cpu_time += cpu_time;
-  machine_.cpus.add_work(network_.scheduler_.get_time(), thread.busy_until, cpu_time);
+  const TimePoint now = network_.scheduler_.get_time();
+  if (is_starved()) {
+    thread.busy_until =
+        std::max(now, thread.busy_until) + cpu_time * network_.conditions_.costs->starvation_factor;
+  } else {
+    machine_->cpus.add_work(now, thread.busy_until, cpu_time);
+  }
   return thread.busy_until;
+}
+
+bool SimulatedProcess::is_starved() const {
+  return network_.scheduler_.get_time() < machine_->starved_until;
 }
 
 void SimulatedProcess::queue_link_event(Thread& thread, Duration cpu_time,
@@ -103,7 +113,12 @@ void SimulatedProcess::queue_link_event(Thread& thread, Duration cpu_time,
     return;
   }
   thread.events.emplace_back(cpu_time, std::move(event));
-  if (thread.events.size() == 1) schedule_next_event(thread);
+  if (thread.events.size() > 1) return;
+  if (const TimePoint now = network_.scheduler_.get_time();
+      is_starved() && thread.busy_until < now) {
+    thread.busy_until = now + network_.draw_duration(network_.conditions_.costs->max_wakeup_delay);
+  }
+  schedule_next_event(thread);
 }
 
 void SimulatedProcess::schedule_next_event(Thread& thread) {
@@ -152,6 +167,15 @@ SimulatedMachine& SimulatedNetwork::assign_machine(ProcessIndex index) {
     machines_.push_back({.cpus = SharedResource(costs.cpus_per_machine)});
   }
   return machines_.back();
+}
+
+void SimulatedNetwork::move_process(SimulatedProcess& process, uint32_t machine_index) {
+  const SimulatedMachine machine{.cpus = SharedResource(conditions_.costs->cpus_per_machine)};
+  process.machine_ = &indexed_machines_.try_emplace(machine_index, machine).first->second;
+}
+
+void SimulatedNetwork::starve_machine(uint32_t machine_index, Duration duration) {
+  indexed_machines_.at(machine_index).starved_until = scheduler_.get_time() + duration;
 }
 
 SimulatedProcess* SimulatedNetwork::find_process(const Endpoint& endpoint) {

@@ -103,6 +103,7 @@ class SimulatedProcess : public Scheduler {
   void schedule_next_event(Thread& thread);
   void run_link_event(std::function<void()> event);
   void run_held_tasks();
+  bool is_starved() const;
 
   SimulatedNetwork& network_;
   ProcessIndex index_;
@@ -115,7 +116,7 @@ class SimulatedProcess : public Scheduler {
   std::deque<std::function<void()>> held_link_events_;
   std::array<std::unique_ptr<SimulatedTransport>, 4> transports_;
   ProcessCounters counters_;
-  SimulatedMachine& machine_;
+  SimulatedMachine* machine_;
   Thread main_thread_;
   Thread monitor_thread_;
 };
@@ -130,6 +131,11 @@ class SimulatedNetwork {
   uint32_t get_process_count() const { return static_cast<uint32_t>(processes_.size()); }
   // Returns nullptr if no process has that endpoint.
   SimulatedProcess* find_process(const Endpoint& endpoint);
+
+  // Moves a new process to a machine that it shares only with the others that this call moves.
+  void move_process(SimulatedProcess& process, uint32_t machine_index);
+  // For a machine of move_process, as CostModel describes.
+  void starve_machine(uint32_t machine_index, Duration duration);
 
   // Global time. No fault affects the tasks of this scheduler.
   SimulatedScheduler& get_scheduler() { return scheduler_; }
@@ -176,6 +182,7 @@ class SimulatedNetwork {
   std::vector<std::pair<IndexSet, IndexSet>> blocked_paths_;
   std::set<std::pair<ProcessIndex, ProcessIndex>> rejected_paths_;
   std::deque<SimulatedMachine> machines_;
+  std::map<uint32_t, SimulatedMachine> indexed_machines_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
   std::map<std::pair<ProcessIndex, ProcessIndex>, double> loss_by_pair_;
   LinkId last_link_id_ = 0;

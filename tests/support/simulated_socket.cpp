@@ -25,8 +25,9 @@ SimulatedSocket::SimulatedSocket(SimulatedTransport& transport, SimulatedProcess
 
 // The kernel's first retransmission timeout follows a loss probe.
 bool SimulatedSocket::is_stalled() const {
-  return !is_established_ ||
-         (stall_time_ && network_.scheduler_.get_time() > *stall_time_ + 2 * kMinRetransmitTimeout);
+  const TimePoint now = network_.scheduler_.get_time();
+  return !is_established_ || (stall_time_ && now > *stall_time_ + 2 * kMinRetransmitTimeout) ||
+         (tunnel_stall_time_ < now && now < tunnel_exit_time_);
 }
 
 void SimulatedSocket::connect(uint64_t incarnation) {
@@ -147,20 +148,41 @@ void SimulatedSocket::transmit_segment(Segment segment) {
 
 TimePoint SimulatedSocket::charge_transmission(Segment& segment, const CostModel& costs) {
   const TimePoint now = network_.scheduler_.get_time();
-  if (segment.kind == Kind::kSynAck) return now;  // from the kernel
+  if (segment.kind == Kind::kSynAck) return pass_tunnels(now, costs);  // from the kernel
   const size_t byte_count = segment.kind == Kind::kData ? get_encoded_size(segment.frame) : 0;
   segment.cpu_time = costs.frame_time + get_transfer_time(byte_count, costs.cpu_bytes_per_second);
-  if (std::exchange(last_packet_time_, now) != now) segment.cpu_time += costs.packet_time;
+  const bool is_new_packet = std::exchange(last_packet_time_, now) != now;
+  if (is_new_packet) segment.cpu_time += costs.packet_time;
   if (segment.kind == Kind::kHello) segment.cpu_time += costs.connection_time;
   const bool is_accept = segment.kind == Kind::kWelcome || segment.kind == Kind::kRefusal;
   const TimePoint write_time = process_.add_cpu_time(
       is_accept ? process_.monitor_thread_ : process_.get_thread(transport_.service_),
       segment.cpu_time);
-  if (&process_.machine_ == &remote_process_.machine_) return write_time;
+  if (process_.machine_ == remote_process_.machine_) return write_time;
   const Duration transfer_time = get_transfer_time(byte_count, costs.network_bytes_per_second);
-  process_.machine_.uplink.add_work(now, uplink_busy_until_, transfer_time);
-  remote_process_.machine_.downlink.add_work(now, downlink_busy_until_, transfer_time);
-  return std::max({write_time, uplink_busy_until_, downlink_busy_until_});
+  process_.machine_->uplink.add_work(now, uplink_busy_until_, transfer_time);
+  remote_process_.machine_->downlink.add_work(now, downlink_busy_until_, transfer_time);
+  const TimePoint time = std::max({write_time, uplink_busy_until_, downlink_busy_until_});
+  return is_new_packet ? pass_tunnels(time, costs) : time;
+}
+
+TimePoint SimulatedSocket::pass_tunnels(TimePoint departure_time, const CostModel& costs) {
+  if (process_.machine_ == remote_process_.machine_) return departure_time;
+  const TimePoint now = network_.scheduler_.get_time();
+  const Duration work = costs.packet_time * costs.starvation_factor;
+  // Each queue is entered now, so that one slow machine does not hold up the other's queue.
+  const Duration delay = (process_.machine_->pass_tunnel(now, work) - now) +
+                         (remote_process_.machine_->pass_tunnel(now, work) - now);
+  if (delay < 2 * kMinRetransmitTimeout) return departure_time + delay;
+  if (tunnel_exit_time_ < now) tunnel_stall_time_ = now + 2 * kMinRetransmitTimeout;
+  tunnel_exit_time_ = now + delay;
+  const Duration timeout = network_.conditions_.unacknowledged_timeout;
+  if (delay > timeout && transport_.service_ == SimulatedService::kMesh) {
+    network_.scheduler_.schedule_task(timeout, [weak_self = weak_from_this()] {
+      if (const auto self = weak_self.lock()) self->fail(CloseReason::kUnreachable);
+    });
+  }
+  return departure_time + delay;
 }
 
 void SimulatedSocket::deliver_segment(Segment segment) {

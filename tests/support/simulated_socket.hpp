@@ -40,6 +40,8 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   void transmit_segment(Segment segment);
   // Charges the sender's CPU and both network interfaces. Returns the last byte's departure time.
   TimePoint charge_transmission(Segment& segment, const CostModel& costs);
+  // Returns when a packet that leaves at `departure_time` has passed the tunnels of both machines.
+  TimePoint pass_tunnels(TimePoint departure_time, const CostModel& costs);
   void deliver_segment(Segment segment);
   void deliver_syn();
   void schedule_kernel_reply(Kind kind);
@@ -64,6 +66,9 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   std::vector<Segment> stalled_segments_;
   TimePoint last_arrival_time_;
   TimePoint last_packet_time_;
+  // From the first retransmission of a packet that waits in a tunnel, until it has passed.
+  TimePoint tunnel_stall_time_;
+  TimePoint tunnel_exit_time_;
   TimePoint uplink_busy_until_;
   TimePoint downlink_busy_until_;
 };

@@ -50,6 +50,7 @@ bool Election::adopt_state(const IndexSet& voters) {
   View view = state_.view;
   view.dead_nodes |= newest_heartbeat_.view.dead_nodes;
   view.bypassed_nodes = newest_heartbeat_.view.bypassed_nodes - view.dead_nodes;
+  view.is_flat = newest_heartbeat_.view.is_flat;
   view.joins = std::max(view.joins, newest_heartbeat_.view.joins);
   const Joins proposed_joins =
       std::max(view.joins, newest_heartbeat_.proposed_joins.value_or(Joins{}));

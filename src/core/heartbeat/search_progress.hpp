@@ -44,8 +44,7 @@ class SearchProgress {
  private:
   // Longer than a delegate's first contact with its sector.
   static constexpr Round kQuietRoundCount = to_rounds(kBypassTimeout);
-  // The node's lease has expired by then.
-  static constexpr Round kMaxSilentRoundCount = to_rounds(kLeaseDuration - kSuspicionTimeout);
+  static constexpr Round kMaxSilentRoundCount = to_rounds(kMaxFailureTimeout);
 
   // Nodes that are lost together may differ by one in their last round.
   Round get_progress_round(Round last_round) const {

@@ -19,12 +19,14 @@ inline constexpr Duration kBatchDelay = std::chrono::milliseconds(25);
 inline constexpr Duration kSuspicionTimeout = 2 * kHeartbeatInterval;
 // A node of a resident tree starts a candidate.
 inline constexpr Duration kRootTimeout = 4 * kHeartbeatInterval;
-// A node with a responsive descendant becomes a leaf of the control tree.
+// A node with a responsive descendant is bypassed in the control tree.
 inline constexpr Duration kBypassTimeout = 6 * kHeartbeatInterval;
 // A node of a resident tree is declared dead.
 inline constexpr Duration kFailureTimeout = 22 * kHeartbeatInterval;
 // A node kills its ranks, and a root that commits nothing exits.
 inline constexpr Duration kLeaseDuration = std::chrono::seconds(8);
+// Replaces the failure timeout during a search or an overload. The node's lease ends soon after.
+inline constexpr Duration kMaxFailureTimeout = kLeaseDuration - kSuspicionTimeout;
 // Replaces kLeaseDuration from a node's commit until its first lease or rank.
 inline constexpr Duration kFirstLeaseDuration = std::chrono::seconds(20);
 // A bypassed node that has been responsive for this long is restored.

@@ -33,8 +33,9 @@ Frame make_finish_report(const Job& job) {
 // different index on each node, which spreads the connections.
 std::optional<NodeIndex> find_relay_node(const Mesh& mesh) {
   const Tree& tree = mesh.get_control_tree();
+  const View& view = mesh.get_view();
   const IndexSet excluded_nodes =
-      mesh.get_view().dead_nodes | mesh.get_view().get_leaf_nodes(mesh.get_node_table());
+      view.dead_nodes | view.bypassed_nodes | view.get_leaf_nodes(mesh.get_node_table());
   const uint32_t node_count = mesh.get_node_table().get_node_count();
   for (uint32_t offset = 0; offset < node_count; ++offset) {
     const NodeIndex node = (mesh.get_self() + node_count / 2 + offset) % node_count;

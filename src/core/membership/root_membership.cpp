@@ -179,7 +179,9 @@ void RootMembership::advance_round() {
     stale_nodes_ = find_silent_nodes(kBypassTimeout) - get_starting_nodes();
     propose_change();
     if (state_.is_view_published()) {
-      publish_view(bypass_policy_.choose_bypassed_nodes(get_starting_nodes()));
+      const Round first_round = get_round(state_.get_cutoff(kFailureTimeout));
+      publish_view(bypass_policy_.choose_bypasses(
+          get_starting_nodes(), overload_detector_.find_overload_round() >= first_round));
     }
   }
   start_round();
@@ -244,6 +246,10 @@ IndexSet RootMembership::find_timed_out_nodes(Duration timeout) const {
   const Sequence cutoff = state_.get_cutoff(timeout);
   IndexSet nodes = find_silent_nodes(timeout) - state_.deferrals.find_nodes_since(cutoff);
   if (nodes.empty()) return nodes;
+  if (const auto round = overload_detector_.find_overload_round()) {
+    nodes = nodes - (state_.answers.find_nodes_since(state_.get_cutoff(kMaxFailureTimeout)) -
+                     state_.answers.find_nodes_since(get_first_sequence(*round)));
+  }
   const auto round = search_progress_.find_first_open_round(get_round(cutoff) - 1);
   return round ? nodes - state_.answers.find_nodes_since(get_first_sequence(*round)) : nodes;
 }
@@ -283,7 +289,7 @@ bool RootMembership::propose_deaths() {
   }
   crashed_nodes_ = (crashed_nodes_ - nodes) | crashed_nodes;
   bypass_policy_.record_deaths(nodes);
-  if (!context_.table->is_resident()) return publish_view(context_.view.bypassed_nodes, nodes);
+  if (!context_.table->is_resident()) return publish_view(bypass_policy_.get_bypasses(), nodes);
   state_.proposed_dead_nodes = nodes;
   state_.recently_crashed_nodes = (state_.recently_crashed_nodes - nodes) | crashed_nodes;
   if (!crashed_nodes.empty()) crash_time_ = context_.get_time();
@@ -291,11 +297,11 @@ bool RootMembership::propose_deaths() {
   return true;
 }
 
-bool RootMembership::publish_view(const IndexSet& bypassed_nodes, const IndexSet& newly_dead_nodes,
+bool RootMembership::publish_view(const Bypasses& bypasses, const IndexSet& newly_dead_nodes,
                                   const std::optional<Joins>& joins) {
   View& view = context_.view;
   if (state_.is_view_published() && newly_dead_nodes.empty() && !joins &&
-      bypassed_nodes == view.bypassed_nodes) {
+      bypasses == bypass_policy_.get_bypasses()) {
     return false;
   }
   check_invariant(!election_, "only an elected root publishes a view");
@@ -307,11 +313,14 @@ bool RootMembership::publish_view(const IndexSet& bypassed_nodes, const IndexSet
   const auto log_change = [&](const char* type, const IndexSet& nodes) {
     if (!nodes.empty()) log_event(context_.scheduler, type, nodes, "in view {:x}", view.epoch);
   };
+  const IndexSet old_nodes = view.is_flat ? context_.get_live_nodes() : view.bypassed_nodes;
+  const IndexSet new_nodes = bypasses.is_flat ? context_.get_live_nodes() : bypasses.nodes;
   log_change("node_dead", newly_dead_nodes);
-  log_change("node_bypassed", bypassed_nodes - view.bypassed_nodes);
-  log_change("node_restored", view.bypassed_nodes - bypassed_nodes);
+  log_change("node_bypassed", new_nodes - old_nodes);
+  log_change("node_restored", old_nodes - new_nodes);
   view.dead_nodes |= newly_dead_nodes;
-  view.bypassed_nodes = bypassed_nodes - view.dead_nodes;
+  view.bypassed_nodes = bypasses.nodes - view.dead_nodes;
+  view.is_flat = bypasses.is_flat;
   if (joins) {
     const NodeIndex first_new_node = context_.get_node_count();
     adopt_joins(view.joins = *joins);
@@ -406,6 +415,7 @@ void RootMembership::record_search_progress(NodeIndex sender, const SequenceTabl
       stale_nodes_ & answers.find_nodes_since(state_.get_cutoff(kBypassTimeout));
   if (const auto sequence = state_.answers.find_common_sequence(found_nodes, found_nodes.size())) {
     search_progress_.record_found_node(get_round(*sequence));
+    overload_detector_.record_return(get_round(*sequence), get_round(state_.sequence));
   }
 }
 
@@ -471,9 +481,9 @@ void RootMembership::commit_heartbeats() {
   if (!is_first_view && (!state_.has_proposal() || sequence < proposal_sequence_)) {
     return;
   }
-  publish_view(
-      is_first_view ? bypass_policy_.inherit_bypassed_nodes() : context_.view.bypassed_nodes,
-      std::exchange(state_.proposed_dead_nodes, {}), std::exchange(state_.proposed_joins, {}));
+  publish_view(is_first_view ? bypass_policy_.inherit_bypasses() : bypass_policy_.get_bypasses(),
+               std::exchange(state_.proposed_dead_nodes, {}),
+               std::exchange(state_.proposed_joins, {}));
   send_extra_heartbeat();
   schedule_update();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/failover/election.hpp"
+#include "core/heartbeat/overload_detector.hpp"
 #include "core/heartbeat/prober.hpp"
 #include "core/heartbeat/search_progress.hpp"
 #include "core/membership/bypass_policy.hpp"
@@ -66,7 +67,7 @@ class RootMembership final : public Membership {
   // These return whether the state has changed, so that the nodes need a heartbeat.
   bool propose_change();
   bool propose_deaths();
-  bool publish_view(const IndexSet& bypassed_nodes, const IndexSet& newly_dead_nodes = {},
+  bool publish_view(const membership::Bypasses& bypasses, const IndexSet& newly_dead_nodes = {},
                     const std::optional<Joins>& joins = std::nullopt);
   void adopt_joins(const Joins& joins);
   IndexSet find_silent_nodes(Duration timeout) const;
@@ -81,6 +82,7 @@ class RootMembership final : public Membership {
   membership::Prober prober_{context_, links_};
   membership::BypassPolicy bypass_policy_{context_, state_};
   membership::SearchProgress search_progress_;
+  membership::OverloadDetector overload_detector_;
   std::optional<failover::Election> election_;
   std::optional<membership::ExpiryTimer> lease_;  // in a resident tree
   bool is_starting_;

@@ -62,7 +62,7 @@ void Mesh::install_view(const View& view) {
   IndexSet newly_dead_nodes = view.dead_nodes - view_.dead_nodes;
   if (!is_root() && view.get_term() != view_.get_term()) newly_dead_nodes.insert(kRootNode);
   view_ = view;
-  control_tree_ = Tree(table_, view.dead_nodes, view.get_leaf_nodes(table_));
+  control_tree_ = view.make_control_tree(table_);
   data_tree_ = Tree(table_, view.dead_nodes);
   update_control_children();
   for (const auto& observer : view_observers_) observer(newly_dead_nodes);

@@ -19,20 +19,24 @@ IndexRange find_group(IndexRange range, uint32_t radix, NodeIndex node) {
 
 }  // namespace
 
-Tree::Tree(uint32_t node_count, uint32_t radix, IndexSet dead_nodes, const IndexSet& bypassed_nodes)
+Tree::Tree(uint32_t node_count, uint32_t radix, IndexSet dead_nodes, const IndexSet& bypassed_nodes,
+           const IndexSet& leaf_nodes)
     : node_count_(node_count),
       launch_node_count_(node_count),
       radix_(radix),
       dead_nodes_(std::move(dead_nodes)),
-      ineligible_heads_(dead_nodes_ | bypassed_nodes) {}
+      ineligible_heads_(dead_nodes_ | leaf_nodes),
+      avoided_heads_(ineligible_heads_ | bypassed_nodes) {}
 
-Tree::Tree(const NodeTable& table, const IndexSet& dead_nodes, const IndexSet& bypassed_nodes)
-    : Tree(table.get_node_count(), table.get_radix(), dead_nodes, bypassed_nodes) {
+Tree::Tree(const NodeTable& table, const IndexSet& dead_nodes, const IndexSet& bypassed_nodes,
+           const IndexSet& leaf_nodes)
+    : Tree(table.get_node_count(), table.get_radix(), dead_nodes, bypassed_nodes, leaf_nodes) {
   launch_node_count_ = table.get_launch_node_count();
   if (node_count_ == launch_node_count_) return;
   const IndexRange unused_indexes{node_count_, find_root_group(node_count_ - 1).end};
   dead_nodes_.insert(unused_indexes);
   ineligible_heads_.insert(unused_indexes);
+  avoided_heads_.insert(unused_indexes);
 }
 
 IndexRange Tree::find_root_group(NodeIndex node) const {
@@ -42,7 +46,8 @@ IndexRange Tree::find_root_group(NodeIndex node) const {
 }
 
 std::optional<NodeIndex> Tree::find_head(IndexRange group) const {
-  const NodeIndex head = ineligible_heads_.find_next_absent(group.first);
+  NodeIndex head = avoided_heads_.find_next_absent(group.first);
+  if (head >= group.end) head = ineligible_heads_.find_next_absent(group.first);
   return head < group.end ? std::optional(head) : std::nullopt;
 }
 

@@ -7,6 +7,7 @@
 #include "core/topology/joins.hpp"
 #include "core/topology/node_set.hpp"
 #include "core/topology/node_table.hpp"
+#include "core/topology/tree.hpp"
 
 namespace banyan {
 
@@ -29,21 +30,28 @@ struct View {
   uint64_t epoch = 0;
   // Only grows.
   IndexSet dead_nodes;
-  // Live nodes that are or were unresponsive. They are leaves of the control tree, so that control
-  // traffic does not wait for their declaration. Routes of data ignore this set.
+  // Live nodes that are or were unresponsive. In the control tree only other such nodes descend
+  // from them, so that control traffic does not wait for their declaration. Routes of data ignore
+  // this set.
   IndexSet bypassed_nodes;
   // Null in term 0, whose root is in the node table.
   std::shared_ptr<const NodeEntry> root;
   Joins joins;
+  // Every node is a child of the root in the control tree.
+  bool is_flat = false;
 
   // Of the control tree. A joining node may not be running yet.
   IndexSet get_leaf_nodes(const NodeTable& table) const {
-    return bypassed_nodes | IndexSet({joins.get_voter_end(table), table.get_node_count()});
+    return IndexSet({is_flat ? 0 : joins.get_voter_end(table), table.get_node_count()});
+  }
+  Tree make_control_tree(const NodeTable& table) const {
+    return Tree(table, dead_nodes, bypassed_nodes, get_leaf_nodes(table));
   }
   Term get_term() const { return get_epoch_term(epoch); }
   bool operator==(const View& other) const {
     return epoch == other.epoch && dead_nodes == other.dead_nodes &&
-           bypassed_nodes == other.bypassed_nodes && joins == other.joins;
+           bypassed_nodes == other.bypassed_nodes && joins == other.joins &&
+           is_flat == other.is_flat;
   }
 };
 
@@ -63,6 +71,7 @@ Message encode_view(const View& view) {
   message.dead_nodes = encode_node_set(view.dead_nodes);
   message.bypassed_nodes = encode_node_set(view.bypassed_nodes);
   message.joins = view.joins.to_wire();
+  message.is_flat = view.is_flat;
   if (!view.root) return message;
   message.root = std::make_unique<wire::RootEntryT>();
   message.root->endpoint = std::make_unique<Endpoint>(view.root->endpoint);
@@ -76,6 +85,7 @@ View decode_view(const Message& message) {
   View view{message.epoch, decode_node_set(message.dead_nodes),
             decode_node_set(message.bypassed_nodes)};
   view.joins = Joins::from_wire(message.joins.get());
+  view.is_flat = message.is_flat;
   if (const auto& root = message.root) {
     view.root = std::make_shared<NodeEntry>(
         NodeEntry{*root->endpoint, root->incarnation, root->machine_index});

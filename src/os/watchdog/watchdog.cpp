@@ -82,11 +82,11 @@ FileDescriptor open_own_pidfd() {
   return pidfd;
 }
 
-// If a fork is needed, returns in a child once the caller has exited. The watchdog is thus reparented
-// before the daemon exists. If that happened only at the starter's exit, the node that spawned the
-// starter could already be armed, adopt this watchdog, and later kill it as a descendant.
-// A group in a shared session is thus also orphaned from its start: the kernel sends SIGHUP to one
-// that becomes orphaned while a member is stopped.
+// If a fork is needed, returns in a child once the caller has exited. The watchdog is thus
+// reparented before the daemon exists. If that happened only at the starter's exit, the node that
+// spawned the starter could already be armed, adopt this watchdog, and later kill it as a
+// descendant. A group in a shared session is thus also orphaned from its start: the kernel sends
+// SIGHUP to one that becomes orphaned while a member is stopped.
 void detach_from_starter(const Watchdog::Options& options) {
   const bool needs_fork = options.may_descend_from_daemon || options.shares_session;
   const auto intermediate = needs_fork ? open_own_pidfd() : FileDescriptor();

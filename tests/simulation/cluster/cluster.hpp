@@ -19,6 +19,9 @@ class Cluster {
     };
     hosts_.run_daemon = [&, start_hosted_root](test::SimulatedProcess& process,
                                                const wire::TicketT& ticket) {
+      if (const uint32_t node_count = context.scenario.nodes_per_machine) {
+        context.network.move_process(process, ticket.slot / node_count);
+      }
       daemons_.emplace(ticket.slot,
                        start_daemon(context, hosts_, process, ticket, start_hosted_root));
     };

@@ -115,9 +115,9 @@ void TreeProcess::end_startup() {
 
 void TreeProcess::record_view(const View& view) {
   if (view.epoch > context_.truth.newest_view.epoch) {
-    context_.trace_event(TraceLevel::kCluster,
-                         "view {:x}: dead nodes {{{}}}, bypassed nodes {{{}}}", view.epoch,
-                         view.dead_nodes.to_string(), view.bypassed_nodes.to_string());
+    context_.trace_event(
+        TraceLevel::kCluster, "view {:x}: dead nodes {{{}}}, bypassed nodes {{{}}}{}", view.epoch,
+        view.dead_nodes.to_string(), view.bypassed_nodes.to_string(), view.is_flat ? ", flat" : "");
     if (view.get_term() != context_.truth.newest_view.get_term()) ++context_.result.failover_count;
     for (Context& job : context_.jobs) job.truth.newest_view = view;
   }

@@ -28,8 +28,9 @@ std::string describe_fault(const Fault& fault) {
                               "leave the higher only the path between",
                               "reset the links of",
                               "delay packets",
-                              "kill the launcher"};
-  static_assert(kNames.size() == static_cast<size_t>(kKillLauncher) + 1);
+                              "kill the launcher",
+                              "starve the machines"};
+  static_assert(kNames.size() == static_cast<size_t>(kStarveMachines) + 1);
   return fmt::format("{} {{{}}}{}, duration {:g} s", kNames.at(static_cast<size_t>(fault.kind)),
                      (fault.targets - IndexSet::from_indexes({kRootNode})).to_string(),
                      fault.targets.contains(kRootNode) ? " and the root" : "",
@@ -132,7 +133,23 @@ void FaultInjector::apply_fault(const Fault& fault) {
     case kKillLauncher:
       cluster_.get_root().close_launcher_socket();
       return;
+    case kStarveMachines:
+      for (NodeIndex node = 0; node < context_.scenario.node_count;
+           node += context_.scenario.nodes_per_machine) {
+        schedule_starvation(node / context_.scenario.nodes_per_machine,
+                            context_.get_time() + fault.duration);
+      }
+      return;
   }
+}
+
+void FaultInjector::schedule_starvation(uint32_t machine_index, TimePoint end_time) {
+  if (context_.get_time() >= end_time) return;
+  const Duration duration = 1s + context_.network.draw_duration(7s);
+  context_.network.starve_machine(machine_index, duration);
+  context_.get_scheduler().schedule_task(duration + context_.network.draw_duration(4s), [=, this] {
+    schedule_starvation(machine_index, end_time);
+  });
 }
 
 void FaultInjector::end_ranks(Context& job, const IndexSet& ranks, RankExit exit) {

@@ -38,6 +38,16 @@ void add_fault_after_fence(Builder& builder, FaultKind kind, IndexSet targets) {
                             .delay = builder.random.draw_duration(100ms)});
 }
 
+// As in the start of 64 ranks on each of 64 nodes of every two-core machine.
+void add_rolling_starvation(Builder& builder) {
+  Scenario& scenario = builder.scenario;
+  scenario.costs.emplace();
+  scenario.radix = 8;
+  scenario.nodes_per_machine = 64;
+  scenario.workload = {.round_count = 3, .has_only_puts = true, .max_compute_time = 300ms};
+  scenario.faults.push_back({.kind = kStarveMachines, .duration = 15s});
+}
+
 }  // namespace
 
 std::map<std::string, Case> make_mass_failure_cases() {
@@ -60,6 +70,7 @@ std::map<std::string, Case> make_mass_failure_cases() {
     }
     add_fault_after_fence(builder, kCrashRank, ranks);
   };
+  cases["starvation"] = add_rolling_starvation;
   cases["single-relay"] = [](Builder& builder) {
     if (builder.scenario.node_count >= 2) builder.add_fault(kSingleRelay, builder.draw_nodes(2));
   };

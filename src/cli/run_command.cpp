@@ -183,7 +183,7 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
   plan.tree.hosts = tree.get_description().hosts;
   plan.tree.launch_timeout_ms =
       std::chrono::ceil<std::chrono::milliseconds>(request.tree.launch_timeout).count();
-  wire::SubmitOptionsT options = make_submit_options(request, plan, tree.get_description());
+  wire::SubmitOptionsT options = make_submit_options(request, plan);
   options.dependency_ids = std::move(dependencies.job_ids);
   options.dependency_failure = std::move(dependencies.failure);
   if (command_hash) {

@@ -9,6 +9,7 @@
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "core/base/host_ranges.hpp"
+#include "core/join/host_index.hpp"
 #include "core/join/join_coordinator.hpp"
 #include "core/launch/host_name.hpp"
 #include "os/process/resources.hpp"
@@ -37,16 +38,19 @@ Answer request_answer(TreeClient& tree, const Frame& request) {
   return std::move(*answer);
 }
 
-IndexSet find_nodes_of_host(const wire::TreeDescriptionT& tree, const Host& host) {
-  return find_host_nodes(tree, set_host_aliases({host}, tree.launch_host));
+IndexSet find_nodes_of_host(const wire::TreeDescriptionT& tree, const HostIndex& index,
+                            const Host& host) {
+  return index.find_nodes(list_host_names(set_host_aliases({host}, tree.launch_host)));
 }
 
 // A host that has just been restarted may still have a node that is not yet declared dead.
 IndexSet wait_for_dead_nodes(TreeClient& tree, const HostList& hosts, uint32_t nodes_per_host) {
   IndexSet dead_nodes = IndexSet::from_wire(tree.get_description().dead_nodes);
+  const HostIndex host_index(tree.get_description().hosts);
   IndexSet nodes;
   for (const Host& host : hosts) {
-    const IndexSet live_nodes = find_nodes_of_host(tree.get_description(), host) - dead_nodes;
+    const IndexSet live_nodes =
+        find_nodes_of_host(tree.get_description(), host_index, host) - dead_nodes;
     if (live_nodes.size() >= nodes_per_host) nodes |= live_nodes;
   }
   const TimePoint deadline = tree.get_scheduler().get_time() + kVerdictTimeout;
@@ -71,10 +75,11 @@ std::vector<NewNode> list_new_nodes(TreeClient& tree, const wire::TreeOptionsT& 
   }
   const IndexSet dead_nodes = wait_for_dead_nodes(tree, request.hosts, options.nodes_per_host);
   const wire::TreeDescriptionT& description = tree.get_description();
+  const HostIndex host_index(description.hosts);
   std::vector<NewNode> nodes;
   std::vector<std::string> complete_hosts;
   for (const Host& host : request.hosts) {
-    const IndexSet host_nodes = find_nodes_of_host(description, host);
+    const IndexSet host_nodes = find_nodes_of_host(description, host_index, host);
     if (is_local && host_nodes.empty() && is_loopback_host(description.hosts.at(0))) {
       throw UsageError("the tree listens only on this machine, so {} cannot join it", host.name);
     }

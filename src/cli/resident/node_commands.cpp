@@ -4,16 +4,19 @@
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "core/base/host_ranges.hpp"
+#include "core/join/host_index.hpp"
 #include "wire/job_end.hpp"
 
 namespace banyan::cli {
 
-IndexSet find_host_nodes(const wire::TreeDescriptionT& tree, const HostList& hosts) {
-  IndexSet nodes;
-  for (NodeIndex node = 0; node < tree.hosts.size() && !hosts.empty(); ++node) {
-    if (contains_host(hosts, tree.hosts[node])) nodes.insert(node);
-  }
-  return nodes;
+std::vector<std::string> list_host_names(const HostList& hosts) {
+  std::vector<std::string> names;
+  std::ranges::transform(hosts, std::back_inserter(names), &Host::name);
+  return names;
+}
+
+IndexSet find_host_nodes(const wire::TreeDescriptionT& tree, std::span<const std::string> hosts) {
+  return hosts.empty() ? IndexSet() : HostIndex(tree.hosts).find_nodes(hosts);
 }
 
 int execute_drain_command(const std::string& tree_path, const HostList& hosts, IndexSet nodes,
@@ -25,10 +28,11 @@ int execute_drain_command(const std::string& tree_path, const HostList& hosts, I
     throw UsageError("--node-indexes has {}, but the tree has the nodes 0 to {}", *node,
                      description.hosts.size() - 1);
   }
+  const HostIndex host_index(description.hosts);
   for (const Host& host : hosts) {
     if (host.is_alias) continue;
     const IndexSet host_nodes =
-        find_host_nodes(description, set_host_aliases({host}, description.launch_host));
+        host_index.find_nodes(list_host_names(set_host_aliases({host}, description.launch_host)));
     if (host_nodes.empty()) {
       throw UsageError("the tree has no node on the host {}", host.name);
     }

@@ -6,7 +6,8 @@
 
 namespace banyan::cli {
 
-IndexSet find_host_nodes(const wire::TreeDescriptionT& tree, const HostList& hosts);
+std::vector<std::string> list_host_names(const HostList& hosts);
+IndexSet find_host_nodes(const wire::TreeDescriptionT& tree, std::span<const std::string> hosts);
 
 // `banyan nodes drain` and `banyan nodes resume`, for the nodes of `hosts` and those in `nodes`.
 // Throws UsageError if the tree lacks one of them.

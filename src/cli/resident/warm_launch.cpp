@@ -59,7 +59,8 @@ std::vector<uint32_t> get_live_slot_counts(const wire::TreeDescriptionT& tree,
 // If not, the root refuses every job for its size.
 bool can_hold_any_job(const wire::TreeDescriptionT& tree, const LaunchPlan& plan,
                       const wire::SubmitOptionsT& options) {
-  const auto slot_counts = get_live_slot_counts(tree, IndexSet::from_wire(options.excluded_nodes));
+  const auto slot_counts =
+      get_live_slot_counts(tree, find_host_nodes(tree, options.excluded_hosts));
   return std::ranges::any_of(plan.jobs, [&](const JobPlan& job) {
     const JobMap shape = JobMap::from_blocks(job.spec.map).value();
     return allocate_slots(shape, slot_counts, options.reshape_run_size) ||
@@ -151,17 +152,16 @@ Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const HostList
                                        live_nodes.size(), all_nodes.size(), shortage));
 }
 
-wire::SubmitOptionsT make_submit_options(const RunRequest& request, const LaunchPlan& plan,
-                                         const wire::TreeDescriptionT& tree) {
+wire::SubmitOptionsT make_submit_options(const RunRequest& request, const LaunchPlan& plan) {
   return {.submission_id = os::generate_random_id(),
           .job_count = static_cast<uint32_t>(plan.jobs.size()),
           .is_detached = request.is_detached,
           .launch_timeout_ms = plan.tree.launch_timeout_ms,
-          .excluded_nodes = find_host_nodes(tree, request.placement.excluded_hosts).to_wire(),
           .name = request.job_name,
           .reshape_run_size = get_reshape_run_size(request.placement),
           .keeps_node_count = request.placement.node_count.has_value(),
-          .priority = request.priority};
+          .priority = request.priority,
+          .excluded_hosts = list_host_names(request.placement.excluded_hosts)};
 }
 
 RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::SubmitOptionsT& options) {

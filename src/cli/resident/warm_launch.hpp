@@ -18,8 +18,7 @@ HostList list_tree_hosts(const wire::TreeDescriptionT& tree);
 Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const HostList& hosts,
                               const PlacementRequest& request);
 
-wire::SubmitOptionsT make_submit_options(const RunRequest& request, const LaunchPlan& plan,
-                                         const wire::TreeDescriptionT& tree);
+wire::SubmitOptionsT make_submit_options(const RunRequest& request, const LaunchPlan& plan);
 
 // Truncates the output files, unless the tree refuses the run.
 RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::SubmitOptionsT& options);

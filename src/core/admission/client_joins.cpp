@@ -41,8 +41,7 @@ std::vector<uint32_t> ClientService::list_slot_counts() const {
 void ClientService::update_pool() {
   queue_.update_nodes({.slot_counts = list_slot_counts(),
                        .regular_node_count = description_.regular_node_count,
-                       .spare_node_count = description_.spare_node_count,
-                       .added_hosts = joins_.get_hosts().list_added_hosts()});
+                       .spare_node_count = description_.spare_node_count});
 }
 
 Frame ClientService::make_contacts_frame(IndexRange nodes) const {

@@ -25,7 +25,8 @@ void JobQueue::schedule_admission() {
 }
 
 bool JobQueue::is_waiting_for_slots(const Job& job) const {
-  return !job.lease_timer.is_pending() && !job.needs_drained_node && !is_suspended(job);
+  return !job.lease_timer.is_pending() && !job.needs_drained_node && !job.refusal_time &&
+         !is_suspended(job);
 }
 
 // A running job holds its slots until the attached jobs that its ranks have submitted end. These
@@ -115,7 +116,7 @@ void JobQueue::admit_jobs(const Job* preferred_job) {
         entry = waiting_jobs_.find(key);
         continue;
       }
-      job.needs_drained_node = true;
+      job.needs_drained_node = !job.refusal_time;
     }
     entry = waiting_jobs_.upper_bound(key);
   }
@@ -135,6 +136,7 @@ bool JobQueue::reshape_job(Job& job, const IndexSet& nodes) {
 }
 
 bool JobQueue::refuse_if_oversized(Job& job, bool is_new) {
+  const std::optional<TimePoint> refusal_time = std::exchange(job.refusal_time, std::nullopt);
   const IndexSet excluded_nodes = get_excluded_nodes(job);
   const IndexSet nodes = pool_->get_live_nodes() - excluded_nodes;
   const IndexSet open_nodes = nodes - pool_->get_drained_nodes();
@@ -150,7 +152,8 @@ bool JobQueue::refuse_if_oversized(Job& job, bool is_new) {
   const bool needs_dead_nodes = !fits_live_nodes || can_hold_job(open_nodes | dead_nodes);
   if (needs_dead_nodes && reshape_job(job, open_nodes)) return false;
   if (fits_live_nodes || reshape_job(job, nodes)) return false;
-  if (!is_new && get_options(job).is_detached && refusal_timer_.is_pending()) return false;
+  job.refusal_time = refusal_time;
+  if (!is_new && get_options(job).is_detached && defer_refusal(job)) return false;
   wire::JobFinishedT result{.exit_status = kLaunchFailureStatus};
   if (job.entry.result) {
     result = *job.entry.result;

@@ -106,9 +106,21 @@ void JobQueue::refuse_oversized_jobs() {
 
 // A death may be the first of the tree's end, and a resume cannot restore a job that has a result.
 void JobQueue::defer_detached_refusals() {
-  refusal_timer_.start(kDetachedRefusalDelay, [this] {
-    if (is_admitting_) refuse_oversized_jobs();
-  });
+  deferred_refusal_time_ = scheduler_.get_time() + kDetachedRefusalDelay;
+}
+
+// Returns false once the refusal is due. Later deaths do not postpone it.
+bool JobQueue::defer_refusal(Job& job) {
+  if (!job.refusal_time) job.refusal_time = deferred_refusal_time_;
+  const Duration delay = *job.refusal_time - scheduler_.get_time();
+  if (delay <= Duration()) return false;
+  if (!refusal_timer_.is_pending() || *job.refusal_time < next_refusal_time_) {
+    next_refusal_time_ = *job.refusal_time;
+    refusal_timer_.start(delay, [this] {
+      if (is_admitting_) refuse_oversized_jobs();
+    });
+  }
+  return true;
 }
 
 void JobQueue::start_cold_tree(Root& root, MapTranslator translate_map,
@@ -331,14 +343,15 @@ void JobQueue::report_waiting_jobs(SubmissionId submission_id) {
   if (jobs.empty()) return;
   const Job& first = *jobs.front();
   const auto dependencies = pending_dependencies_.find(submission_id);
+  const char* resource = first.refusal_time         ? "dead nodes to be replaced"
+                         : first.needs_drained_node ? "drained nodes to be resumed"
+                                                    : "free slots";
   const std::string text = fmt::format(
       "{}waiting for {}",
       job_ids.size() == 1 ? "" : fmt::format("{} of {} members are ", jobs.size(), job_ids.size()),
       dependencies != pending_dependencies_.end()
           ? fmt::format("{} other job(s) to succeed", dependencies->second.size())
-          : fmt::format("{} (position {} in the queue)",
-                        first.needs_drained_node ? "drained nodes to be resumed" : "free slots",
-                        find_queue_position(first)));
+          : fmt::format("{} (position {} in the queue)", resource, find_queue_position(first)));
   log_job_event(first.entry, "job_queued", {}, text);
   send_warning(first, text);
 }
@@ -447,7 +460,11 @@ void JobQueue::discard_output(JobId job_id) {
 
 void JobQueue::update_nodes(ResidentNodes nodes) {
   pool_->update_nodes(std::move(nodes));
+  host_index_.reset();
+  excluded_nodes_.clear();
   for (const auto& [key, job] : waiting_jobs_) job->needs_drained_node = false;
+  // It cancels the refusals of the jobs that fit again.
+  if (is_admitting_ && refusal_timer_.is_pending()) refuse_oversized_jobs();
   schedule_admission();
 }
 
@@ -459,6 +476,15 @@ void JobQueue::set_nodes_drained(const IndexSet& nodes, bool is_drained) {
 
 const wire::SubmitOptionsT& JobQueue::get_options(const Job& job) const {
   return ledger_.get_submissions().at(job.entry.submission_id).get_options();
+}
+
+IndexSet JobQueue::get_excluded_nodes(const Job& job) const {
+  const std::vector<std::string>& hosts = get_options(job).excluded_hosts;
+  if (hosts.empty()) return {};
+  if (!host_index_) host_index_.emplace(ports_.get_host_names());
+  const auto [entry, is_new] = excluded_nodes_.try_emplace(job.entry.submission_id);
+  if (is_new) entry->second = host_index_->find_nodes(hosts);
+  return entry->second;
 }
 
 const std::string& JobQueue::get_name(const wire::JobEntryT& entry) const {

@@ -16,6 +16,7 @@
 #include "core/admission/job_ledger.hpp"
 #include "core/admission/node_pool.hpp"
 #include "core/admission/queue_recorder.hpp"
+#include "core/join/host_index.hpp"
 #include "core/root.hpp"
 #include "core/stored_queue/stored_queue.hpp"
 
@@ -120,7 +121,8 @@ class JobQueue {
     bool has_freed_slots = false;
     bool is_pinned = false;  // to the nodes of `shape`
     bool needs_drained_node = false;
-    bool is_withdrawn = false;  // its run was interrupted before any rank started
+    std::optional<TimePoint> refusal_time;  // while the live nodes are too few for it
+    bool is_withdrawn = false;              // its run was interrupted before any rank started
     bool is_warning_due = false;
     int32_t priority = 0;
     bool lacks_resources = false;  // a node of its last run can never hold its ranks
@@ -151,9 +153,7 @@ class JobQueue {
     return {!job.is_pinned, -int64_t{job.priority}, job.entry.order};
   }
   const wire::SubmitOptionsT& get_options(const Job& job) const;
-  IndexSet get_excluded_nodes(const Job& job) const {
-    return pool_->add_later_nodes(IndexSet::from_wire(get_options(job).excluded_nodes));
-  }
+  IndexSet get_excluded_nodes(const Job& job) const;
   const std::string& get_name(const wire::JobEntryT& entry) const;
   Job* find_job(JobId job_id);
   Job* find_running_job(JobId run_id);
@@ -207,6 +207,7 @@ class JobQueue {
   void admit_jobs(const Job* preferred_job = nullptr);
   void refuse_oversized_jobs();
   void defer_detached_refusals();
+  bool defer_refusal(Job& job);
   bool reshape_job(Job& job, const IndexSet& nodes);
   bool refuse_if_oversized(Job& job, bool is_new = false);
   std::optional<IndexSet> select_usable_nodes(const Job& job) const;
@@ -249,6 +250,9 @@ class JobQueue {
   QueueRecorder recorder_{scheduler_, ledger_};
   std::map<SubmissionId, OpenSubmission> open_submissions_;
   std::map<SubmissionId, NodeOutcomes> node_outcomes_;
+  // Both are caches of get_excluded_nodes, and valid until the next join.
+  mutable std::optional<HostIndex> host_index_;
+  mutable std::map<SubmissionId, IndexSet> excluded_nodes_;
   size_t reserved_job_count_ = 0;
   std::map<JobId, Job> jobs_;
   size_t attached_job_count_ = 0;  // of jobs_
@@ -262,7 +266,10 @@ class JobQueue {
   std::map<JobId, Job*> running_jobs_;           // by run id
   std::map<SubmissionId, uint32_t> run_counts_;  // without zeros
   Timer admission_timer_;
-  Timer refusal_timer_{scheduler_};  // while it is pending, no queued detached job is refused
+  // A queued detached job that ceases to fit before this time is refused at this time.
+  TimePoint deferred_refusal_time_;
+  TimePoint next_refusal_time_;  // while refusal_timer_ is pending
+  Timer refusal_timer_{scheduler_};
 };
 
 }  // namespace banyan

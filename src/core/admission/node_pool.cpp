@@ -37,7 +37,6 @@ void NodePool::update_nodes(ResidentNodes nodes) {
   job_counts_.resize(slot_counts_.size());
   regular_node_count_ = nodes.regular_node_count;
   spare_node_count_ = nodes.spare_node_count;
-  added_hosts_ = std::move(nodes.added_hosts);
 }
 
 IndexSet NodePool::get_live_nodes() const {
@@ -58,14 +57,6 @@ IndexSet NodePool::get_reserve_nodes() const {
     missing_count -= count;
   }
   return reserve_nodes;
-}
-
-IndexSet NodePool::add_later_nodes(IndexSet nodes) const {
-  if (nodes.empty()) return nodes;
-  for (const IndexSet& host_nodes : added_hosts_) {
-    if (!(host_nodes & nodes).empty()) nodes |= host_nodes;
-  }
-  return nodes;
 }
 
 uint32_t NodePool::get_max_slot_count(const IndexSet& nodes, uint64_t resource_class) const {

@@ -21,7 +21,6 @@ struct ResidentNodes {
   // Both as in wire::TreeDescription.
   uint32_t regular_node_count = 0;
   uint32_t spare_node_count = 0;
-  std::vector<IndexSet> added_hosts;  // as TreeHosts::list_added_hosts
 };
 
 class NodePool {
@@ -37,8 +36,6 @@ class NodePool {
   IndexSet get_live_nodes() const;
   // The highest live nodes. So a death releases one, and a join takes no node out of use.
   IndexSet get_reserve_nodes() const;
-  // Adds the nodes that have since joined on the hosts of `nodes`.
-  IndexSet add_later_nodes(IndexSet nodes) const;
   // Indexed by node; 0 outside of `nodes`.
   std::vector<uint32_t> get_slot_counts(const IndexSet& nodes, uint64_t resource_class) const;
   uint32_t get_max_slot_count(const IndexSet& nodes, uint64_t resource_class) const;
@@ -98,7 +95,6 @@ class NodePool {
   std::map<NodeIndex, uint32_t> load_limits_;
   uint32_t regular_node_count_ = 0;
   uint32_t spare_node_count_ = 0;
-  std::vector<IndexSet> added_hosts_;
   IndexSet drained_nodes_;
   IndexSet suspects_;
   TimePoint suspects_expiry_time_;

@@ -50,13 +50,6 @@ void TreeHosts::add_node(NodeIndex node, const wire::StartedDaemonT& daemon) {
   records_.set_record(std::string(kKeyPrefix) + daemon.host, make_frame(host));
 }
 
-std::vector<IndexSet> TreeHosts::list_added_hosts() const {
-  std::vector<IndexSet> hosts;
-  hosts.reserve(added_hosts_.size());
-  for (const auto& [name, host] : added_hosts_) hosts.push_back(IndexSet::from_wire(host.nodes));
-  return hosts;
-}
-
 IndexSet TreeHosts::find_replaced_nodes() const {
   const IndexSet& dead_nodes = mesh_.get_view().dead_nodes;
   std::vector<IndexRange> replaced_nodes;

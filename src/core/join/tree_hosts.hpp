@@ -17,8 +17,6 @@ class TreeHosts {
   const std::vector<std::string>& get_names() const { return names_; }
   const std::vector<uint32_t>& get_slot_counts() const { return slot_counts_; }
   IndexSet find_nodes(std::string_view host) const;
-  // The nodes of each host on which one has joined.
-  std::vector<IndexSet> list_added_hosts() const;
   // The dead nodes for which their hosts have since had another one.
   IndexSet find_replaced_nodes() const;
 

@@ -25,12 +25,15 @@ inline std::string get_host_name(std::string_view entry) {
   return normalize_host_entry(strip_user_name(entry));
 }
 
+inline std::string_view get_short_host_name(std::string_view name) {
+  return name.substr(0, name.find('.'));
+}
+
 // Compares without user names. A name without a domain matches that name in any domain.
 inline bool is_same_host(std::string_view entry, std::string_view other_entry) {
-  const auto get_short_name = [](std::string_view text) { return text.substr(0, text.find('.')); };
   const std::string name = get_host_name(entry);
   const std::string other = get_host_name(other_entry);
-  return other == name || other == get_short_name(name) || get_short_name(other) == name;
+  return other == name || other == get_short_host_name(name) || get_short_host_name(other) == name;
 }
 
 // Whether `entry` means the host on which it is resolved.

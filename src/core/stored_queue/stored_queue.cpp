@@ -44,15 +44,13 @@ class NodeTranslator {
     }
   }
 
-  // A host's nth node becomes its nth node, or with selects_hosts all of them.
-  void translate_nodes(std::vector<wire::IndexRange>& ranges, bool selects_hosts = false) const {
+  // A host's nth node becomes its nth node.
+  void translate_nodes(std::vector<wire::IndexRange>& ranges) const {
     IndexSet nodes;
     const IndexSet old_nodes({0, static_cast<uint32_t>(old_nodes_.size())});
     for (const NodeIndex node : (IndexSet::from_wire(ranges) & old_nodes).to_vector()) {
       const auto& [host_nodes, index] = old_nodes_[node];
       if (index < host_nodes->size()) nodes.insert((*host_nodes)[index]);
-      if (!selects_hosts || index != 0) continue;
-      for (const NodeIndex host_node : *host_nodes) nodes.insert(host_node);
     }
     ranges = nodes.to_wire();
   }
@@ -62,6 +60,13 @@ class NodeTranslator {
   // The new nodes of its host, and its index among the host's old ones.
   std::vector<std::pair<const std::vector<NodeIndex>*, size_t>> old_nodes_;
 };
+
+// Converts the record of an earlier release. Its node indexes are those of `hosts`.
+void name_excluded_nodes(wire::SubmitOptionsT& options, std::span<const std::string> hosts) {
+  const IndexSet nodes = IndexSet::from_wire(std::exchange(options.excluded_nodes, {})) &
+                         IndexSet({0, static_cast<uint32_t>(hosts.size())});
+  for (const NodeIndex node : nodes.to_vector()) options.excluded_hosts.push_back(hosts[node]);
+}
 
 }  // namespace
 
@@ -121,9 +126,8 @@ void StoredQueue::add_records(const Bytes& records) {
 }
 
 void StoredQueue::append_jobs(StoredQueue other) {
-  const NodeTranslator translator(other.hosts, hosts.empty() ? other.hosts : hosts);
   for (auto& [submission_id, submission] : other.submissions) {
-    translator.translate_nodes(submission.options->excluded_nodes);
+    name_excluded_nodes(*submission.options, other.hosts);
   }
   if (hosts.empty()) hosts = other.hosts;
   for (auto& [job_id, job] : other.jobs) {
@@ -209,7 +213,7 @@ void StoredQueue::move_to_tree(std::span<const std::string> new_hosts, int64_t t
   std::erase_if(submissions,
                 [&](const auto& entry) { return !has_unfinished_job.contains(entry.first); });
   for (auto& [submission_id, submission] : submissions) {
-    translator.translate_nodes(submission.options->excluded_nodes, /*selects_hosts=*/true);
+    name_excluded_nodes(*submission.options, hosts);
     if (!has_unfinished_job.at(submission_id)) submission.environment = {};
   }
   hosts = std::vector(new_hosts.begin(), new_hosts.end());

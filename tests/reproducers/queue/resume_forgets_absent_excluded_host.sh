@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A queued job excludes a bad host. The tree is resumed without that host, which is added later. The job must not run there.
 # CONTROL=1 resumes the tree with the host.
 source "$(dirname "$0")/../support/common.sh"

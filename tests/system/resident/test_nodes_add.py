@@ -177,3 +177,29 @@ def test_bad_requests_start_nothing(banyan, mock_ssh, tree, tmp_path_factory):
     assert len(mock_ssh.get_contacted_hosts()) == 4
     with ResidentTree(banyan, tmp_path_factory.mktemp("local"), "--local-nodes", 2) as local_tree:
         add_nodes(banyan, local_tree, "elsewhere").assert_failure(2, "only on this machine")
+
+
+def test_queued_job_excludes_a_host_that_the_tree_has_never_had(banyan, tree):
+    blocker = tree.start_detached_job("sh", "-c", WAIT_FOR_GATE)
+    job_id = tree.start_detached_job("--no-wait", "-n", 1, "--exclude", "NEW", "true")
+    add_nodes(banyan, tree, "new.example").assert_success()
+    assert list_used_hosts(tree, "-n", 1, "--priority", 1) == ["new.example"]
+    (tree.directory / "gate").touch()
+    tree.run_command("wait", blocker, job_id).assert_success()
+    assert tree.list_jobs()[1]["nodes"] != [4]
+
+
+@pytest.mark.release_only  # It waits 10 s.
+def test_later_deaths_do_not_postpone_the_refusal_of_a_queued_job(banyan, tree):
+    tree.start_detached_job("-n", 1, "--exclude", "n[1-3]", "sleep", 600)
+    job_id = tree.start_detached_job("--no-wait", "-n", 4, "--ppn", 1, "true")
+    kill_daemon(tree, tree.find_daemons()[3])
+    waiter = tree.start_command("wait", job_id)
+
+    def replace_node():
+        kill_daemon(tree, tree.find_daemons()[2])
+        add_nodes(banyan, tree, "n2").assert_success()
+        return tree.list_jobs()[1]["phase"] == "finished"
+
+    wait_until(replace_node, "the job is refused", 60)
+    waiter.wait_for_exit().assert_failure(125, "do not fit")

@@ -113,7 +113,11 @@ SimulatedMeshCluster::SimulatedMeshCluster(const Options& options)
   for (NodeIndex node = 0; node < options.node_count; ++node) {
     entries.push_back({.incarnation = node + 1, .machine_index = node / options.nodes_per_machine});
   }
-  table_ = std::make_shared<NodeTable>(options.radix, NodeEntry{}, entries, options.is_resident);
+  const auto launch_end = entries.end() - options.joining_node_count;
+  const NodeTable table(options.radix, NodeEntry{}, {entries.begin(), launch_end},
+                        options.is_resident);
+  table_ = std::make_shared<NodeTable>(
+      launch_end == entries.end() ? table : table.append_nodes({launch_end, entries.end()}));
   for (NodeIndex node = 0; node < options.node_count; ++node) {
     members_.push_back(std::make_unique<Member>(*this, table_, node));
   }
@@ -145,15 +149,27 @@ Duration SimulatedMeshCluster::draw_delay() {
   return options_.min_delay + Duration(random_() % (spread + 1));
 }
 
+View& SimulatedMeshCluster::add_view() {
+  View& view = views_.emplace_back(views_.back());
+  ++view.epoch;
+  return view;
+}
+
 void SimulatedMeshCluster::declare_dead(const IndexSet& nodes) {
-  const View& view = views_.back();
-  views_.push_back({view.epoch + 1, view.dead_nodes | nodes, view.bypassed_nodes - nodes});
+  View& view = add_view();
+  view.dead_nodes |= nodes;
+  view.bypassed_nodes = view.bypassed_nodes - nodes;
   publish_view();
 }
 
 void SimulatedMeshCluster::set_bypassed_nodes(const IndexSet& nodes) {
-  const View& view = views_.back();
-  views_.push_back({view.epoch + 1, view.dead_nodes, nodes - view.dead_nodes});
+  View& view = add_view();
+  view.bypassed_nodes = nodes - view.dead_nodes;
+  publish_view();
+}
+
+void SimulatedMeshCluster::promote_nodes() {
+  add_view().joins.promoted_count = options_.joining_node_count;
   publish_view();
 }
 
@@ -163,8 +179,8 @@ Mesh& SimulatedMeshCluster::replace_root() {
 }
 
 void SimulatedMeshCluster::publish_successor() {
-  const View& view = views_.back();
-  views_.push_back({get_first_epoch(view.get_term() + 1), view.dead_nodes, view.bypassed_nodes});
+  View& view = add_view();
+  view.epoch = get_first_epoch(view.get_term() + 1);
   publish_view();
 }
 

@@ -23,6 +23,7 @@ class SimulatedMeshCluster {
     // A frame's delay is uniform in [min_delay, max_delay], and so is a view's, times 10.
     Duration min_delay{50};
     Duration max_delay{2000};
+    uint32_t joining_node_count = 0;  // the last ones of node_count, until promote_nodes
   };
 
   struct Traffic {
@@ -48,6 +49,7 @@ class SimulatedMeshCluster {
   // not silenced keep running with their old view.
   void declare_dead(const IndexSet& nodes);
   void set_bypassed_nodes(const IndexSet& nodes);
+  void promote_nodes();
   // Silences the root and creates its successor. publish_successor then gives that its first view.
   Mesh& replace_root();
   void publish_successor();
@@ -57,6 +59,7 @@ class SimulatedMeshCluster {
 
   Member& get_member(NodeIndex node);
   Duration draw_delay();
+  View& add_view();
   void publish_view();
 
   Options options_;

@@ -19,9 +19,14 @@ constexpr uint32_t kNodeCount = 15;
 
 class ReplicatedLogTest : public testing::TestWithParam<uint32_t> {
  public:
-  explicit ReplicatedLogTest(uint32_t radix = 2 + GetParam() % 3, uint32_t seed = GetParam())
+  explicit ReplicatedLogTest(uint32_t radix = 2 + GetParam() % 3, uint32_t seed = GetParam(),
+                             uint32_t joining_node_count = 0)
       : random(seed),
-        cluster({.node_count = kNodeCount, .radix = radix, .seed = seed, .is_resident = true}) {
+        cluster({.node_count = kNodeCount,
+                 .radix = radix,
+                 .seed = seed,
+                 .is_resident = true,
+                 .joining_node_count = joining_node_count}) {
     roots.emplace_back(cluster.get_mesh(kRootNode));
     for (NodeIndex node = 0; node < kNodeCount; ++node) nodes.emplace_back(cluster.get_mesh(node));
   }
@@ -188,6 +193,51 @@ TEST_F(LaggingNodesTest, NodesThatHaveCaughtUpSuffice) {
   start_successor();
   EXPECT_EQ(get_versions(), (Versions{{"job", 2}}));
   EXPECT_EQ(stopped_count, 0);
+}
+
+// A tree of 3 voters has just promoted 12 nodes. Two of the 3 are paused: they are a majority of
+// the last committed batch's voters, so a new root could continue from their logs alone.
+class PromotionTest : public ReplicatedLogTest {
+ public:
+  PromotionTest() : ReplicatedLogTest(/*radix=*/kNodeCount, /*seed=*/1, /*joining_node_count=*/12) {
+    set_record("job", 1, 0);
+    run_for(1s);
+    cluster.promote_nodes();
+    run_for(1s);
+    pause_earlier_majority();
+  }
+
+  void pause_earlier_majority() {
+    for (const NodeIndex node : {1, 2}) cluster.pause_node(node, 3s);
+  }
+
+  BatchNumber write_job(uint32_t version) {
+    set_record("job", version, 0);
+    const BatchNumber batch = get_records().request_commit();
+    run_for(1s);
+    return batch;
+  }
+};
+
+TEST_F(PromotionTest, OnlyTheFirstCommitNeedsAQuorumOfTheEarlierVoters) {
+  const BatchNumber batch = write_job(2);
+  EXPECT_FALSE(get_records().is_committed(batch));
+  run_for(3s);
+  EXPECT_TRUE(get_records().is_committed(batch));
+  pause_earlier_majority();
+  const BatchNumber next_batch = write_job(3);
+  EXPECT_TRUE(get_records().is_committed(next_batch));
+}
+
+TEST_F(PromotionTest, ANewRootThatAdoptsThatBatchNeedsThatQuorumToo) {
+  write_job(2);
+  replace_root();
+  run_for(1s);
+  ASSERT_EQ(get_versions(), (Versions{{"job", 2}}));
+  const BatchNumber batch = get_records().request_commit();
+  EXPECT_FALSE(get_records().is_committed(batch));
+  run_for(2s);
+  EXPECT_TRUE(get_records().is_committed(batch));
 }
 
 class GroupCommitTest : public ReplicatedLogTest {

@@ -200,8 +200,11 @@ int execute_add_nodes_command(const std::string& tree_path, const AddNodesReques
       std::chrono::ceil<std::chrono::milliseconds>(request.launch_timeout).count();
   spec.key = tree.get_tree_file().key;
   const std::vector<NewNode> nodes = list_new_nodes(tree, *spec.options, request);
-  if (tree.get_description().hosts.size() + nodes.size() > kMaxNodeCount) {
-    throw std::runtime_error(describe_node_limit(tree.get_description().hosts.size()));
+  const wire::TreeDescriptionT& description = tree.get_description();
+  if (const auto reason =
+          check_node_limits(description.hosts.size(),
+                            IndexSet::from_wire(description.dead_nodes).size(), nodes.size())) {
+    throw std::runtime_error(*reason);
   }
   // Their links belong to the client's event loop.
   std::deque<JoinAttempt> attempts;

@@ -139,7 +139,7 @@ void TreeSubcommands::add_node_commands() {
   add_option(add, "--launch-timeout", "TIME", added_nodes_.launch_timeout, parse_positive_duration,
              "Limit for the daemons' start (default: 30s)");
   const auto parse_nodes = [](const std::string& text) {
-    return IndexSet::from_ranges(parse_index_ranges(text, kMaxNodeCount - 1));
+    return IndexSet::from_ranges(parse_index_ranges(text, kNodeIndexLimit - 1));
   };
   for (CLI::App* command : {nodes.add_subcommand("drain", "Place no further job on these hosts"),
                             nodes.add_subcommand("resume", "Place jobs on these hosts again")}) {

@@ -11,6 +11,7 @@ JoinCoordinator::Ports ClientService::make_join_ports() {
                 queue_.get_decision_log().run_after_write(
                     [this, link, frame] { send_frame(link, frame); });
               },
+          .get_job_nodes = [this] { return queue_.find_job_nodes(); },
           .on_hosts_named =
               [this] {
                 ports_.set_event_hosts(get_host_names());

@@ -94,6 +94,7 @@ class JobQueue {
   QueueRecorder& get_recorder() { return recorder_; }
   const IndexSet& get_drained_nodes() const { return pool_->get_drained_nodes(); }
   IndexSet get_reserve_nodes() const { return pool_->get_reserve_nodes(); }
+  IndexSet find_job_nodes() const { return pool_->find_job_nodes(); }
   // The job of a running run, whose ranks know only the run's id. Any other id is unchanged.
   JobId resolve_run_id(JobId id) const;
   std::optional<JobId> find_run_id(JobId job_id) const;

@@ -59,6 +59,14 @@ IndexSet NodePool::get_reserve_nodes() const {
   return reserve_nodes;
 }
 
+IndexSet NodePool::find_job_nodes() const {
+  IndexSet nodes;
+  for (NodeIndex node = 0; node < job_counts_.size(); ++node) {
+    if (job_counts_[node] != 0) nodes.insert(node);
+  }
+  return nodes;
+}
+
 uint32_t NodePool::get_max_slot_count(const IndexSet& nodes, uint64_t resource_class) const {
   uint32_t count = 0;
   for (const NodeIndex node : nodes.to_vector()) {

@@ -39,6 +39,8 @@ class NodePool {
   // Indexed by node; 0 outside of `nodes`.
   std::vector<uint32_t> get_slot_counts(const IndexSet& nodes, uint64_t resource_class) const;
   uint32_t get_max_slot_count(const IndexSet& nodes, uint64_t resource_class) const;
+  // Those that have a job, also if they are dead.
+  IndexSet find_job_nodes() const;
   uint32_t get_rank_count(NodeIndex node) const { return rank_counts_.at(node); }
   void describe_slots(wire::TreeStatusT& status) const {
     status.slot_counts = slot_counts_;

@@ -57,7 +57,7 @@ void RootConnection::add_contacts(const Frame& frame) {
   const auto contacts = unpack_header<wire::NodeContactsT>(frame);
   if (!contacts) return;
   for (const auto& contact : contacts->nodes) {
-    if (contact->node >= kMaxNodeCount) continue;
+    if (contact->node >= kNodeIndexLimit) continue;
     added_nodes_[contact->node] = {*contact->endpoint, contact->incarnation};
   }
 }

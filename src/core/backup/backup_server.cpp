@@ -72,7 +72,7 @@ void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
   const FenceId id = decode_fence_id(offer.id);
   const NodeIndex owner = offer.contribution.owner();
   const UploadKey key{link, id, owner};
-  if (released_jobs_.contains(id.job_id) || owner >= kMaxNodeCount) return;
+  if (released_jobs_.contains(id.job_id) || owner >= kNodeIndexLimit) return;
   JobBackup& job = jobs_[id.job_id];
   if (!job.store && offer.rank_count == spare_rank_count_) job.store = take_spare_store();
   if (!job.store) job.store = create_store(offer.rank_count);

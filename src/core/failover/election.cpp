@@ -35,7 +35,7 @@ bool Election::count_votes(const Bytes& accepted_heartbeat) {
     return true;
   }
   const auto frame = decode_frame(accepted_heartbeat);
-  auto heartbeat = frame ? Heartbeat::from_frame(*frame, {0, kMaxNodeCount}) : std::nullopt;
+  auto heartbeat = frame ? Heartbeat::from_frame(*frame, {0, kNodeIndexLimit}) : std::nullopt;
   if (heartbeat && heartbeat->get_position() > newest_heartbeat_.get_position()) {
     newest_heartbeat_ = std::move(*heartbeat);
   }

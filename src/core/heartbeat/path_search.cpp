@@ -21,10 +21,11 @@ void PathSearch::handle_heartbeat(const Heartbeat& heartbeat, Duration interval)
   // After an outage of this node or of the root, the listed nodes have probably just had the same.
   if (targets_.empty() || interval >= kRootTimeout) return;
   const uint32_t turn_count =
-      std::min((context_.get_node_count() - 1) / kMinNodesPerTurn + 1, kMaxTurnCount);
-  if (context_.self % turn_count != round % turn_count) return;
+      std::min((context_.get_live_nodes().size() - 1) / kMinNodesPerTurn + 1, kMaxTurnCount);
+  const uint32_t position = (IndexSet({0, context_.self}) - context_.view.dead_nodes).size();
+  if (position % turn_count != round % turn_count) return;
   dial_timer_.start_unless_pending(
-      kDialInterval * (context_.self / turn_count), [this, ballot = heartbeat.get_ballot()] {
+      kDialInterval * (position / turn_count), [this, ballot = heartbeat.get_ballot()] {
         IndexSet nodes = targets_ & context_.get_live_nodes();
         nodes.erase(context_.self);
         dialed_nodes_ |= nodes;

@@ -50,7 +50,7 @@ Prober::Prober(const Context& context, PeerLinks& links)
       links_(links),
       tree_(context.get_heartbeat_tree(context.view.dead_nodes)),
       children_(tree_.get_children(kRootNode)),
-      sectors_(context.get_node_count()) {
+      sectors_(context.get_node_count(), context.view.dead_nodes) {
   if (context.view.get_term() == 0) {
     covered_rounds_.raise_nodes(context.get_live_nodes(), round_);
   } else {
@@ -68,7 +68,7 @@ void Prober::update_tree() {
   for (const NodeIndex child : children_) targets_.insert(child);
   indirect_targets_ = indirect_targets_ - dead_nodes;
   sectors_.remove_nodes(dead_nodes);
-  sectors_.set_node_count(context_.get_node_count());
+  sectors_.set_node_count(context_.get_node_count(), dead_nodes);
   std::erase_if(relaying_helpers_, [&](const auto& entry) {
     return dead_nodes.contains(entry.first) || dead_nodes.contains(entry.second);
   });

@@ -21,20 +21,24 @@ constexpr Round kSecondDelegateDelay = to_rounds(kBypassTimeout);
 
 }  // namespace
 
-SectorMap::SectorMap(uint32_t node_count) {
-  const uint32_t size = std::max(kMinSectorSize, (node_count - 1) / kMaxSectorCount + 1);
-  for (NodeIndex first = 0; first < node_count; first += size) {
-    sectors_.push_back({.nodes = {first, std::min(first + size, node_count)},
-                        .report_timeout = kFirstReportTimeout});
+SectorMap::SectorMap(uint32_t node_count, const IndexSet& dead_nodes) {
+  const std::vector<NodeIndex> nodes = (IndexSet({0, node_count}) - dead_nodes).to_vector();
+  const size_t size =
+      std::max<size_t>(kMinSectorSize, (nodes.size() + kMaxSectorCount - 1) / kMaxSectorCount);
+  for (NodeIndex first = 0; first < node_count; first = sectors_.back().nodes.end) {
+    const size_t end_position = (sectors_.size() + 1) * size;
+    sectors_.push_back(
+        {.nodes = {first, end_position < nodes.size() ? nodes[end_position] : node_count},
+         .report_timeout = kFirstReportTimeout});
   }
   check_invariant(sectors_.size() <= kMaxSectorCount, "the root has a bounded number of delegates");
 }
 
 // A search that is in progress keeps its delegates.
-void SectorMap::set_node_count(uint32_t node_count) {
+void SectorMap::set_node_count(uint32_t node_count, const IndexSet& dead_nodes) {
   if (node_count == sectors_.back().nodes.end) return;
   if (delegates_.empty()) {
-    sectors_ = SectorMap(node_count).sectors_;
+    sectors_ = SectorMap(node_count, dead_nodes).sectors_;
   } else {
     sectors_.back().nodes.end = node_count;
   }

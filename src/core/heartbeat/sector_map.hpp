@@ -1,6 +1,6 @@
 // Divides a large search among responsive nodes, so that the root's work does not grow with it.
 //
-// The node indexes form at most kMaxSectorCount fixed sectors. Each sector with a target has one
+// The nodes form at most kMaxSectorCount equal sectors. Each sector with a target has one
 // delegate, which gets the root's heartbeats directly and forwards them to those targets
 // (ProbeHelper). Every survivor that is found can take a further sector, so the search speeds up
 // exponentially. A delegate stays while it reports, so a survivor is dialed once. Targets that stay
@@ -18,14 +18,14 @@ class SectorMap {
  public:
   static constexpr uint32_t kMaxSectorCount = 128;
 
-  explicit SectorMap(uint32_t node_count);
+  SectorMap(uint32_t node_count, const IndexSet& dead_nodes);
 
   // `responsive_nodes` are those that may become delegates.
   void start_round(const IndexSet& targets, const IndexSet& responsive_nodes);
   // Returns the delegates that have got a further sector.
   std::vector<NodeIndex> assign_sectors(const IndexSet& responsive_nodes);
   void record_report(NodeIndex helper);
-  void set_node_count(uint32_t node_count);
+  void set_node_count(uint32_t node_count, const IndexSet& dead_nodes);
   // They are neither targets nor delegates any more.
   void remove_nodes(const IndexSet& nodes);
 

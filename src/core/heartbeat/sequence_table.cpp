@@ -106,7 +106,7 @@ SequenceTable SequenceTable::select_nodes(const IndexSet& nodes) const {
 }
 
 SequenceTable SequenceTable::omit_node(NodeIndex node) const {
-  return select_nodes(IndexSet::from_ranges({{0, node}, {node + 1, kMaxNodeCount}}));
+  return select_nodes(IndexSet::from_ranges({{0, node}, {node + 1, kNodeIndexLimit}}));
 }
 
 std::optional<Sequence> SequenceTable::find_sequence(NodeIndex node) const {

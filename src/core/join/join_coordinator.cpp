@@ -6,11 +6,17 @@
 
 namespace banyan {
 
-std::string describe_node_limit(size_t node_count) {
+std::optional<std::string> check_node_limits(size_t node_count, size_t dead_count,
+                                             size_t added_count) {
+  if (node_count - dead_count + added_count > kMaxNodeCount) {
+    return fmt::format("the tree has {} live nodes, and {} more exceed the limit of {}",
+                       node_count - dead_count, added_count, kMaxNodeCount);
+  }
+  if (node_count + added_count <= kNodeIndexLimit) return std::nullopt;
   return fmt::format(
       "the tree has had {} nodes, dead ones included, and can have {} in all; restart it with "
       "`banyan stop --keep-queue` and `banyan start --resume`",
-      node_count, kMaxNodeCount);
+      node_count, kNodeIndexLimit);
 }
 
 std::optional<View> find_first_view(const NodeTable& table) {
@@ -62,6 +68,15 @@ void JoinCoordinator::handle_view() {
   promote_if_ready();
 }
 
+// A later join may have omitted the entries of the request's dead nodes.
+std::optional<NodeIndex> JoinCoordinator::find_first_node(const wire::AddNodesT& request) const {
+  for (uint32_t offset = 0; offset < request.daemons.size(); ++offset) {
+    const auto node = tree_.mesh.get_node_table().find_node(request.daemons[offset]->incarnation);
+    if (node && *node >= offset) return *node - offset;
+  }
+  return std::nullopt;
+}
+
 void JoinCoordinator::serve_requests() {
   for (auto request = requests_.begin(); request != requests_.end();) {
     request = serve_request(*request) ? std::next(request) : requests_.erase(request);
@@ -71,8 +86,7 @@ void JoinCoordinator::serve_requests() {
 bool JoinCoordinator::serve_request(Request& request) {
   const Mesh& mesh = tree_.mesh;
   const auto& daemons = request.message.daemons;
-  const auto first_node =
-      daemons.empty() ? std::nullopt : mesh.get_node_table().find_node(daemons[0]->incarnation);
+  const auto first_node = find_first_node(request.message);
   const auto answer_request = [&](const Frame& frame) {
     tree_.announcer.run_after_quorum(
         [this, link = request.link, frame] { ports_.send_to_client(link, frame); });
@@ -99,8 +113,9 @@ std::optional<std::string> JoinCoordinator::find_refusal(const wire::AddNodesT& 
   if (request.daemons.empty() || request.daemons.size() > kMaxJoiningNodeCount) {
     return fmt::format("a request adds 1 to {} nodes", kMaxJoiningNodeCount);
   }
-  if (mesh.get_all_nodes().size() + request.daemons.size() > kMaxNodeCount) {
-    return describe_node_limit(mesh.get_all_nodes().size());
+  if (auto reason = check_node_limits(mesh.get_all_nodes().size(),
+                                      mesh.get_view().dead_nodes.size(), request.daemons.size())) {
+    return reason;
   }
   std::map<std::string, uint32_t> node_counts;
   for (const auto& daemon : request.daemons) ++node_counts[daemon->host];
@@ -116,6 +131,9 @@ std::optional<std::string> JoinCoordinator::find_refusal(const wire::AddNodesT& 
 void JoinCoordinator::propose_admission(const wire::AddNodesT& request) {
   const NodeTable& table = tree_.mesh.get_node_table();
   requested_joins_ = tree_.mesh.get_view().joins;
+  // The incarnation of node 0 names the root's lock on the tree file.
+  requested_joins_.omitted_nodes = tree_.mesh.get_view().dead_nodes - table.get_omitted_nodes() -
+                                   ports_.get_job_nodes() - IndexSet({0, 1});
   std::map<std::string, uint32_t> machine_indexes;
   for (const auto& daemon : request.daemons) {
     // A repaired host is a new machine, whose memory its dead nodes do not share.

@@ -19,8 +19,9 @@ namespace banyan {
 // Each heartbeat has their entries while they join.
 inline constexpr uint32_t kMaxJoiningNodeCount = 256;
 
-// For a tree that has had `node_count` nodes, and cannot number the requested ones.
-std::string describe_node_limit(size_t node_count);
+// Returns why a tree that has had node_count nodes cannot take added_count more.
+std::optional<std::string> check_node_limits(size_t node_count, size_t dead_count,
+                                             size_t added_count);
 
 // On a daemon: the view that has come with `table`, if it joins a running tree.
 std::optional<View> find_first_view(const NodeTable& table);
@@ -31,6 +32,8 @@ class JoinCoordinator {
     // As RootMembership::request_joins.
     std::function<void(const Joins&)> request_joins;
     std::function<void(LinkId, const Frame&)> send_to_client;
+    // Those of every running job, also the dead ones: its nodes must agree on their entries.
+    std::function<IndexSet()> get_job_nodes;
     std::function<void()> on_hosts_named;
     std::function<void(IndexRange nodes)> on_promoted;  // some may be dead
   };
@@ -57,6 +60,7 @@ class JoinCoordinator {
   };
 
   void handle_view();
+  std::optional<NodeIndex> find_first_node(const wire::AddNodesT& request) const;
   void serve_requests();
   // Returns false if the request has ended.
   bool serve_request(Request& request);

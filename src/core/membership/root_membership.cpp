@@ -338,7 +338,7 @@ bool RootMembership::publish_view(const Bypasses& bypasses, const IndexSet& newl
 
 void RootMembership::adopt_joins(const Joins& joins) {
   check_invariant(context_.adopt_joins(joins), "a root has every promoted node");
-  has_remote_nodes_ = context_.table->count_machine_nodes(kRootNode) < context_.get_node_count();
+  has_remote_nodes_ = !context_.table->are_all_nodes_on_machine_of(kRootNode);
 }
 
 void RootMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame) {

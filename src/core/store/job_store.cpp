@@ -424,14 +424,14 @@ std::optional<RecordRun> JobStore::allocate_reserved_records(size_t size, uint32
 }
 
 JobStore::Block* JobStore::find_block(const wire::BlockSlice& slice) {
-  if (slice.node() >= kMaxNodeCount) return nullptr;
+  if (slice.node() >= kNodeIndexLimit) return nullptr;
   std::vector<Block>& blocks = logs_[slice.node()].blocks;
   const auto block = std::ranges::lower_bound(blocks, slice.version(), {}, &Block::version);
   return block != blocks.end() && block->version == slice.version() ? &*block : nullptr;
 }
 
 JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice) {
-  if (slice.node() >= kMaxNodeCount) return nullptr;
+  if (slice.node() >= kNodeIndexLimit) return nullptr;
   auto& [blocks, charged_bytes] = logs_[slice.node()];
   const auto position = std::ranges::lower_bound(blocks, slice.version(), {}, &Block::version);
   if (position != blocks.end() && position->version == slice.version()) return &*position;

@@ -54,7 +54,7 @@ int64_t FetchRoutes::get_group(NodeIndex node) const {
 IndexRange FetchRoutes::find_group_range(NodeIndex node) const {
   const int64_t group = get_group(node);
   return {get_group_at(group).first_node,
-          group + 1 < group_count_ ? get_group_at(group + 1).first_node : kMaxNodeCount};
+          group + 1 < group_count_ ? get_group_at(group + 1).first_node : kNodeIndexLimit};
 }
 
 int64_t FetchRoutes::get_signed_distance(NodeIndex target) const {

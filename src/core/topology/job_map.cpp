@@ -11,7 +11,7 @@ std::optional<JobMap> JobMap::from_blocks(std::span<const wire::MapBlock> blocks
   JobMap map;
   for (const auto& block : blocks) {
     if (block.node_count() == 0 || block.ranks_per_node() == 0 ||
-        uint64_t{block.first_node()} + block.node_count() > kMaxNodeCount ||
+        uint64_t{block.first_node()} + block.node_count() > kNodeIndexLimit ||
         block.ranks_per_node() > kMaxRanksPerNode) {
       return std::nullopt;
     }

@@ -44,6 +44,8 @@ struct Joins {
 
   uint32_t promoted_count = 0;
   std::vector<NodeEntry> joining_nodes;
+  // The dead nodes whose entries leave the table when joining_nodes enter it.
+  IndexSet omitted_nodes;
 };
 
 }  // namespace banyan

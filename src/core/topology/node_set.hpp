@@ -14,8 +14,8 @@ namespace banyan {
 std::unique_ptr<wire::NodeSetT> encode_node_set(const IndexSet& nodes);
 
 // Both accept null, and return only the nodes in `bounds`.
-IndexSet decode_node_set(const wire::NodeSet* message, IndexRange bounds = {0, kMaxNodeCount});
+IndexSet decode_node_set(const wire::NodeSet* message, IndexRange bounds = {0, kNodeIndexLimit});
 IndexSet decode_node_set(const std::unique_ptr<wire::NodeSetT>& message,
-                         IndexRange bounds = {0, kMaxNodeCount});
+                         IndexRange bounds = {0, kNodeIndexLimit});
 
 }  // namespace banyan

@@ -3,8 +3,12 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "wire/struct_span.hpp"
+
 namespace banyan {
 namespace {
+
+constexpr uint32_t kOmittedMachineIndex = UINT32_MAX;
 
 bool is_same_machine(const NodeEntry& left, const NodeEntry& right) {
   return left.machine_index == right.machine_index &&
@@ -27,8 +31,9 @@ void append_entry(wire::NodeColumnsT& columns, const NodeEntry& entry,
   columns.runs.emplace_back(columns.ports.size(), columns.addresses.size(), entry.machine_index);
 }
 
-Frame encode_columns(wire::NodeColumnsT columns, const NodeEntry* previous_entry,
-                     std::span<const NodeEntry> nodes, const NodeEntry& root) {
+Frame encode_columns(wire::NodeColumnsT columns, std::span<const NodeEntry> nodes,
+                     const NodeEntry& root) {
+  const NodeEntry* previous_entry = nullptr;
   for (const NodeEntry& entry : nodes) {
     append_entry(columns, entry, std::exchange(previous_entry, &entry));
   }
@@ -40,15 +45,19 @@ Frame encode_columns(wire::NodeColumnsT columns, const NodeEntry* previous_entry
 
 NodeTable::NodeTable(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes,
                      bool is_resident)
-    : NodeTable(
-          encode_columns({.radix = radix, .is_resident = is_resident}, nullptr, nodes, root)) {}
+    : NodeTable(encode_columns({.radix = radix, .is_resident = is_resident}, nodes, root)) {}
 
 NodeTable::NodeTable(Frame frame)
     : frame_(std::move(frame)),
       columns_(flatbuffers::GetRoot<wire::NodeColumns>(frame_.header.data())),
       runs_(reinterpret_cast<const wire::MachineRun*>(columns_->runs()->Data()),
             columns_->runs()->size()),
-      node_count_(columns_->ports()->size() - 1) {}
+      root_entry_index_(columns_->ports()->size() - 1),
+      node_count_(root_entry_index_) {
+  if (columns_->gaps() == nullptr || columns_->gaps()->size() == 0) return;
+  gaps_ = as_span(*columns_->gaps());
+  node_count_ += gaps_.back().node() - gaps_.back().entry_index();
+}
 
 std::optional<NodeTable> NodeTable::from_frame(const Frame& frame) {
   if (get_header<wire::NodeColumns>(frame) == nullptr) return std::nullopt;
@@ -63,28 +72,43 @@ std::shared_ptr<const NodeTable> NodeTable::replace_root(const NodeEntry& root) 
   return table;
 }
 
-NodeTable NodeTable::append_nodes(std::span<const NodeEntry> nodes) const {
-  wire::NodeColumnsT columns;
-  columns_->UnPackTo(&columns);
-  columns.added_node_count += nodes.size();
-  // The root's entry stays the last one.
-  const size_t run_index = find_run_index(node_count_ - 1);
-  const wire::MachineRun run = runs_[run_index];
-  columns.incarnations.pop_back();
-  columns.ports.pop_back();
-  columns.addresses.resize(run.address_end());
-  columns.runs.resize(run_index);
-  columns.runs.emplace_back(node_count_, run.address_end(), run.machine_index());
-  const NodeEntry last_node = get_entry(node_count_ - 1);
-  NodeTable table(encode_columns(std::move(columns), &last_node, nodes,
-                                 NodeTable(frame_).get_entry(kRootNode)));
+NodeTable NodeTable::append_nodes(std::span<const NodeEntry> nodes,
+                                  const IndexSet& omitted_nodes) const {
+  const auto added_count = static_cast<uint32_t>(nodes.size());
+  const IndexSet kept_nodes = (IndexSet({0, node_count_}) - get_omitted_nodes() - omitted_nodes) |
+                              IndexSet({node_count_, node_count_ + added_count});
+  wire::NodeColumnsT columns{.radix = get_radix(),
+                             .is_resident = is_resident(),
+                             .added_node_count = columns_->added_node_count() + added_count};
+  std::vector<NodeEntry> entries;
+  entries.reserve(kept_nodes.size());
+  for (const IndexRange range : kept_nodes.get_ranges()) {
+    if (range.first != 0) columns.gaps.emplace_back(entries.size(), range.first);
+    for (NodeIndex node = range.first; node < range.end; ++node) {
+      entries.push_back(node < node_count_ ? get_entry(node) : nodes[node - node_count_]);
+    }
+  }
+  NodeTable table(
+      encode_columns(std::move(columns), entries, NodeTable(frame_).get_entry(kRootNode)));
   table.replaced_root_ = replaced_root_;
   return table;
 }
 
+IndexSet NodeTable::get_omitted_nodes() const {
+  IndexSet nodes;
+  uint32_t omitted_count = 0;
+  for (const wire::NodeGap& gap : gaps_) {
+    nodes.insert({gap.entry_index() + omitted_count, gap.node()});
+    omitted_count = gap.node() - gap.entry_index();
+  }
+  return nodes;
+}
+
 NodeEntry NodeTable::get_entry(NodeIndex node) const {
   if (node == kRootNode && replaced_root_) return *replaced_root_;
-  const uint32_t entry_index = get_entry_index(node);
+  const std::optional<uint32_t> found_index = find_entry_index(node);
+  if (!found_index) return {.machine_index = kOmittedMachineIndex};
+  const uint32_t entry_index = *found_index;
   const size_t run_index = find_run_index(entry_index);
   NodeEntry entry{.incarnation = columns_->incarnations()->Get(entry_index),
                   .machine_index = runs_[run_index].machine_index()};
@@ -98,14 +122,17 @@ NodeEntry NodeTable::get_entry(NodeIndex node) const {
 
 uint32_t NodeTable::get_machine_index(NodeIndex node) const {
   if (node == kRootNode && replaced_root_) return replaced_root_->machine_index;
-  return runs_[find_run_index(get_entry_index(node))].machine_index();
+  const std::optional<uint32_t> entry_index = find_entry_index(node);
+  return entry_index ? runs_[find_run_index(*entry_index)].machine_index() : kOmittedMachineIndex;
 }
 
 std::optional<NodeIndex> NodeTable::find_node(uint64_t incarnation) const {
-  const std::span incarnations(columns_->incarnations()->data(), node_count_);
+  const std::span incarnations(columns_->incarnations()->data(), root_entry_index_);
   const auto entry = std::ranges::find(incarnations, incarnation);
   if (entry == incarnations.end()) return std::nullopt;
-  return entry - incarnations.begin();
+  const auto entry_index = static_cast<uint32_t>(entry - incarnations.begin());
+  const auto gap = std::ranges::upper_bound(gaps_, entry_index, {}, &wire::NodeGap::entry_index);
+  return gap == gaps_.begin() ? entry_index : entry_index + gap[-1].node() - gap[-1].entry_index();
 }
 
 bool NodeTable::is_consistent() const {
@@ -119,6 +146,15 @@ bool NodeTable::is_consistent() const {
   };
   if (!is_aligned(columns_->incarnations()) || !is_aligned(columns_->addresses())) return false;
   const uint32_t entry_count = columns_->ports()->size();
+  wire::NodeGap previous_gap;
+  for (const wire::NodeGap& gap : gaps_) {
+    if (gap.entry_index() < previous_gap.entry_index() || gap.entry_index() >= root_entry_index_ ||
+        gap.node() >= kNodeIndexLimit ||
+        gap.node() <= previous_gap.node() + gap.entry_index() - previous_gap.entry_index()) {
+      return false;
+    }
+    previous_gap = gap;
+  }
   return get_radix() >= 2 && entry_count != 0 &&
          columns_->added_node_count() < std::max(node_count_, 1U) &&
          columns_->incarnations()->size() == entry_count && !runs_.empty() &&
@@ -127,10 +163,19 @@ bool NodeTable::is_consistent() const {
          std::ranges::adjacent_find(runs_, is_decreasing) == runs_.end();
 }
 
-uint32_t NodeTable::get_entry_index(NodeIndex node) const {
-  if (node == kRootNode) return node_count_;
+uint32_t NodeTable::count_entries_below(NodeIndex node) const {
+  const auto gap = std::ranges::upper_bound(gaps_, node, {}, &wire::NodeGap::node);
+  const uint32_t omitted_count = gap == gaps_.begin() ? 0 : gap[-1].node() - gap[-1].entry_index();
+  return std::min(node - omitted_count,
+                  gap == gaps_.end() ? root_entry_index_ : gap->entry_index());
+}
+
+std::optional<uint32_t> NodeTable::find_entry_index(NodeIndex node) const {
+  if (node == kRootNode) return root_entry_index_;
   if (node >= node_count_) throw std::out_of_range("node index is past the end of the node table");
-  return node;
+  if (gaps_.empty()) return node;
+  const uint32_t entry_index = count_entries_below(node);
+  return count_entries_below(node + 1) > entry_index ? std::optional(entry_index) : std::nullopt;
 }
 
 size_t NodeTable::find_run_index(uint32_t entry_index) const {
@@ -146,13 +191,17 @@ size_t NodeTable::find_run_index(uint32_t entry_index) const {
 
 uint32_t NodeTable::count_machine_nodes(NodeIndex node, const IndexSet& ignored_nodes) const {
   const uint32_t machine_index = get_machine_index(node);
+  IndexSet ignored_entries;
+  for (const IndexRange range : ignored_nodes.get_ranges()) {
+    ignored_entries.insert({count_entries_below(range.first), count_entries_below(range.end)});
+  }
   uint32_t count = 0;
   uint32_t run_begin = 0;
   for (const wire::MachineRun& run : runs_) {
-    const uint32_t run_end = std::min(run.entry_end(), node_count_);  // without the root
+    const uint32_t run_end = std::min(run.entry_end(), root_entry_index_);  // without the root
     if (run.machine_index() == machine_index) {
-      count += ignored_nodes.empty() ? run_end - run_begin
-                                     : (IndexSet({run_begin, run_end}) - ignored_nodes).size();
+      count += ignored_entries.empty() ? run_end - run_begin
+                                       : (IndexSet({run_begin, run_end}) - ignored_entries).size();
     }
     run_begin = run_end;
   }

@@ -17,9 +17,11 @@ using Term = uint32_t;
 
 // Greater than `term`. In one election, the lowest host_node has the greatest term.
 constexpr Term get_next_term(Term term, NodeIndex host_node) {
-  return (term / kMaxNodeCount + 2) * kMaxNodeCount - 1 - host_node;
+  return (term / kNodeIndexLimit + 2) * kNodeIndexLimit - 1 - host_node;
 }
-constexpr NodeIndex get_host_node(Term term) { return kMaxNodeCount - 1 - term % kMaxNodeCount; }
+constexpr NodeIndex get_host_node(Term term) {
+  return kNodeIndexLimit - 1 - term % kNodeIndexLimit;
+}
 // A term is the upper half of its views' epochs.
 constexpr Term get_epoch_term(uint64_t epoch) { return static_cast<Term>(epoch >> 32); }
 constexpr uint64_t get_first_epoch(Term term) { return uint64_t{term} << 32; }

@@ -253,8 +253,7 @@ void Transfer::discard_contributions() {
 void Transfer::start_deferral_timer() {
   if (!is_deferred_ || !estimated_table_bytes_) return;
   // Inside one machine a transfer waits only for CPUs, so an early start overlaps nothing.
-  const NodeTable& table = mesh_.get_node_table();
-  if (table.count_machine_nodes(mesh_.get_self()) == table.get_node_count()) return;
+  if (mesh_.get_node_table().are_all_nodes_on_machine_of(mesh_.get_self())) return;
   Duration timeout =
       std::min(kMaxDeferral, Duration(*estimated_table_bytes_ / kTableBytesPerDeferralUs));
   if (!holds_contribution(mesh_.get_self())) timeout *= kDeferralFactorBeforeEntry;

@@ -44,6 +44,8 @@ ExitReporter::ExitReporter(ControlTree& tree, net::Network& network, os::Watchdo
 os::ExitMessage ExitReporter::make_report(NodeIndex receiver) const {
   if (have_same_addresses(tree_.mesh, tree_.mesh.get_self(), receiver)) return {};
   const NodeEntry entry = tree_.mesh.get_entry(receiver);
+  // An omitted node, which a joining node takes for live until its first view.
+  if (entry.endpoint.addresses.empty()) return {};
   return network_.make_exit_report(entry.endpoint, entry.incarnation);
 }
 

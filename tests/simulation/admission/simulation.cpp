@@ -121,7 +121,7 @@ class Simulation final : public Observer {
   void add_daemons(const NodeTable& table) {
     for (NodeIndex node = daemons_.size(); node < table.get_node_count(); ++node) {
       daemons_.emplace_back(context_, hosts_,
-                            *context_.network.find_process(table.get_entry(node).endpoint), node);
+                            *context_.network.find_process(added_endpoints_.at(node)), node);
     }
   }
 
@@ -141,6 +141,10 @@ class Simulation final : public Observer {
     const IndexSet promoted_nodes(
         {joins_.get_voter_end(*table_), view.joins.get_voter_end(*table_)});
     joins_ = view.joins;
+    NodeIndex joining_node = joins_.get_voter_end(*table_);
+    for (const NodeEntry& entry : joins_.joining_nodes) {
+      added_endpoints_.emplace(joining_node++, entry.endpoint);
+    }
     for (const NodeIndex node : (promoted_nodes - view.dead_nodes).to_vector()) {
       if (node >= daemons_.size() || !daemons_[node].has_log()) {
         report_violation("join: node {} is promoted without the log", node);
@@ -363,6 +367,7 @@ class Simulation final : public Observer {
   test::SimulatedHosts hosts_{context_.network};
   std::shared_ptr<const NodeTable> table_;
   std::deque<Daemon> daemons_;
+  std::map<NodeIndex, Endpoint> added_endpoints_;  // a later table may omit them
   std::deque<ResidentRoot> roots_;
   std::map<const ResidentRoot*, NodeIndex> host_nodes_;
   IndexSet cut_off_nodes_;

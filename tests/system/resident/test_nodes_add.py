@@ -191,15 +191,15 @@ def test_queued_job_excludes_a_host_that_the_tree_has_never_had(banyan, tree):
 
 @pytest.mark.release_only  # It waits 10 s.
 def test_later_deaths_do_not_postpone_the_refusal_of_a_queued_job(banyan, tree):
-    tree.start_detached_job("-n", 1, "--exclude", "n[1-3]", "sleep", 600)
+    drain = banyan.start_command(BANYAN, "nodes", "drain", "--tree", tree.path, "n0")
+    drain.wait_for_exit().assert_success()
     job_id = tree.start_detached_job("--no-wait", "-n", 4, "--ppn", 1, "true")
-    kill_daemon(tree, tree.find_daemons()[3])
-    waiter = tree.start_command("wait", job_id)
+    kill_daemon(tree, tree.find_daemons()[-1])
 
     def replace_node():
-        kill_daemon(tree, tree.find_daemons()[2])
+        kill_daemon(tree, tree.find_daemons()[-1])
         add_nodes(banyan, tree, "n2").assert_success()
-        return tree.list_jobs()[1]["phase"] == "finished"
+        return any(job["job_id"] == job_id and job["exit_status"] for job in tree.list_jobs())
 
     wait_until(replace_node, "the job is refused", 60)
-    waiter.wait_for_exit().assert_failure(125, "do not fit")
+    tree.run_command("wait", job_id).assert_failure(125, "do not fit")

@@ -47,7 +47,7 @@ TEST(JobMap, MapsRanksOfNodesThatAppearInSeveralBlocks) {
 
 TEST(JobMap, RefusesBlocksPastTheLimits) {
   for (const wire::MapBlock block :
-       {wire::MapBlock(0, 0, 1), wire::MapBlock(0, 1, 0), wire::MapBlock(kMaxNodeCount, 1, 1),
+       {wire::MapBlock(0, 0, 1), wire::MapBlock(0, 1, 0), wire::MapBlock(kNodeIndexLimit, 1, 1),
         wire::MapBlock(0, 1, kMaxRanksPerNode + 1)}) {
     EXPECT_FALSE(JobMap::from_blocks({&block, 1}));
   }

@@ -75,6 +75,51 @@ TEST(NodeTable, EncodingPreservesEveryEntry) {
   }
 }
 
+RC_GTEST_PROP(NodeTable, OmittedNodesLoseOnlyTheirOwnEntries, ()) {
+  const std::vector<NodeEntry> entries = make_entries(40, *rc::gen::element(1, 3, 50));
+  NodeTable table(4, kRootEntry, {entries.begin(), entries.begin() + 4}, true);
+  const auto draw_nodes = [&] {
+    IndexSet nodes;
+    for (NodeIndex node = 0; node < table.get_node_count(); ++node) {
+      if (*rc::gen::inRange(0, 4) == 0) nodes.insert(node);
+    }
+    return nodes;
+  };
+  IndexSet omitted_nodes;
+  while (table.get_node_count() < entries.size()) {
+    const IndexSet nodes = draw_nodes();
+    omitted_nodes |= nodes;
+    const auto added_entries = std::span(entries).subspan(table.get_node_count(), 3);
+    table = NodeTable::from_frame(table.append_nodes(added_entries, nodes).get_frame()).value();
+  }
+  RC_ASSERT(table.get_launch_node_count() == 4U);
+  RC_ASSERT(table.get_omitted_nodes() == omitted_nodes);
+  RC_ASSERT(get_fields(table.get_entry(kRootNode)) == get_fields(kRootEntry));
+  const IndexSet ignored_nodes = draw_nodes();
+  const auto counted_nodes = (IndexSet({0, 40}) - omitted_nodes - ignored_nodes).to_vector();
+  for (NodeIndex node = 0; node < entries.size(); ++node) {
+    if (omitted_nodes.contains(node)) {
+      RC_ASSERT(table.get_entry(node).endpoint.addresses.empty());
+      RC_ASSERT(!table.find_node(entries[node].incarnation));
+      continue;
+    }
+    RC_ASSERT(get_fields(table.get_entry(node)) == get_fields(entries[node]));
+    RC_ASSERT(table.find_node(entries[node].incarnation).value() == node);
+    RC_ASSERT(int64_t{table.count_machine_nodes(node, ignored_nodes)} ==
+              std::ranges::count(counted_nodes, entries[node].machine_index,
+                                 [&](NodeIndex other) { return entries[other].machine_index; }));
+  }
+}
+
+TEST(NodeTable, SizeDoesNotGrowWithReplacedNodes) {
+  NodeTable table(4, kRootEntry, make_entries(4, 1), true);
+  const size_t launch_bytes = get_encoded_size(table.get_frame());
+  for (NodeIndex node = 4; node < kNodeIndexLimit; ++node) {
+    table = table.append_nodes({{make_entry(node, node)}}, IndexSet({node - 3, node - 2}));
+  }
+  EXPECT_LE(get_encoded_size(table.get_frame()), launch_bytes + 128);
+}
+
 TEST(NodeTable, StoresAddressesOncePerMachine) {
   const NodeTable table(16, kRootEntry, make_entries(2000, 8));
   EXPECT_LE(get_encoded_size(table.get_frame()), 2000U * 16);
@@ -92,6 +137,8 @@ TEST(NodeTable, RejectsInconsistentColumns) {
   EXPECT_FALSE(decode_modified([](auto& columns) { columns.runs.pop_back(); }));
   EXPECT_FALSE(decode_modified([](auto& columns) { columns.addresses.pop_back(); }));
   EXPECT_FALSE(decode_modified([](auto& columns) { columns.runs[0] = {2, UINT32_MAX, 0}; }));
+  EXPECT_FALSE(decode_modified([](auto& columns) { columns.gaps = {{9, 20}}; }));
+  EXPECT_FALSE(decode_modified([](auto& columns) { columns.gaps = {{2, 8}, {4, 9}}; }));
   EXPECT_FALSE(NodeTable::from_frame(make_frame(wire::DismissalT{})));
 }
 

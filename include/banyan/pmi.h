@@ -59,10 +59,11 @@ int PMI_Barrier(void);
 /* Sees the puts before the last barrier. Returns PMI_FAIL if there is none of `key`. */
 int PMI_KVS_Get(const char* kvsname, const char* key, char* value, int length);
 
-/* These fail. PMI_Spawn_multiple also ends the job. */
+/* These fail. */
 int PMI_Publish_name(const char* service_name, const char* port);
 int PMI_Unpublish_name(const char* service_name);
 int PMI_Lookup_name(const char* service_name, char* port);
+/* Starts a child job. No string may have a newline. `errors` gets one entry per process. */
 int PMI_Spawn_multiple(int count, const char* commands[], const char** arguments[],
                        const int max_process_counts[], const int info_counts[],
                        const PMI_keyval_t* infos[], int preput_count, const PMI_keyval_t preputs[],

@@ -9,6 +9,7 @@
 #include "cli/hosts/slot_claims.hpp"
 #include "cli/launch/cold_launch.hpp"
 #include "cli/parsing/program_counts.hpp"
+#include "cli/plan/universe.hpp"
 #include "cli/queue/dependencies.hpp"
 #include "cli/request/broadcast_files.hpp"
 #include "cli/request/required_paths.hpp"
@@ -32,19 +33,23 @@
 namespace banyan::cli {
 namespace {
 
-void add_tree(const TreeRequest& request, const Placement& placement, const HostList& retry_hosts,
-              LaunchPlan& plan) {
+void add_tree(const TreeRequest& request, const Placement& placement, const HostList& idle_hosts,
+              const HostList& retry_hosts, LaunchPlan& plan) {
   std::vector<std::string> hosts = placement.node_hosts;
+  std::ranges::transform(idle_hosts, std::back_inserter(hosts), &Host::name);
   std::ranges::transform(retry_hosts, std::back_inserter(hosts), &Host::name);
   hosts.insert(hosts.end(), placement.spare_hosts.begin(), placement.spare_hosts.end());
   plan.tree = make_tree_spec(request, std::move(hosts));
   if (can_fork_node(request, plan.tree)) plan.tree.options->spawn_method = wire::SpawnMethod::Fork;
   plan.tree.job_count = plan.jobs.size();
-  plan.tree.options->allows_missing_nodes = plan.jobs.size() > 1 || !retry_hosts.empty();
-  if (!retry_hosts.empty()) plan.tree.slot_counts.resize(placement.node_hosts.size());
+  plan.tree.options->allows_missing_nodes =
+      plan.jobs.size() > 1 || !idle_hosts.empty() || !retry_hosts.empty();
+  if (!retry_hosts.empty())
+    plan.tree.slot_counts.resize(placement.node_hosts.size() + idle_hosts.size());
   for (const Host& host : retry_hosts) plan.tree.slot_counts.push_back(host.slot_count.value_or(1));
   if (placement.spare_hosts.empty()) return;
   plan.tree.options->spare_node_count = placement.spare_hosts.size();
+  plan.tree.options->keeps_spare_nodes = continues_after_deaths(plan.jobs.front().spec);
   plan.tree.options->required_paths = list_required_paths(plan.jobs, plan.tree);
 }
 
@@ -65,7 +70,7 @@ void configure_single_rank(LaunchPlan& plan) {
   if (is_common && !(job.stdout_path.empty() && job.stderr_path.empty())) return;
   job.spec.has_merged_streams = is_common;
   plan.line_options.has_merged_streams = is_common;
-  plan.line_options.max_line_bytes = 0;
+  plan.line_options.has_single_source = true;
 }
 
 // One that --member-indexes omits.
@@ -179,6 +184,7 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
   Dependencies dependencies =
       resolve_dependencies(tree, *request.tree_path, request.dependency_ids);
   LaunchPlan plan = plan_jobs(request, placement);
+  set_resident_universe(request, tree.get_description(), plan);
   plan.root_host = tree.get_description().root_host;
   plan.tree.hosts = tree.get_description().hosts;
   plan.tree.launch_timeout_ms =
@@ -247,11 +253,13 @@ int run_on_new_tree(RunRequest& request, std::optional<TerminationDeferral>& def
   if (claims && !can_move_ranks) claims->claim_slots(placement);
   LaunchPlan plan = plan_jobs(request, placement);
   // Concurrent launches of a Slurm job may take the slots that this one has not claimed.
+  const HostList retry_hosts =
+      claims ? HostList()
+             : select_retry_hosts(hosts, request.placement, placement, request.max_retry_count);
+  const bool has_own_nodes = !can_move_ranks || request.tree.has_local_nodes;
   add_tree(request.tree, placement,
-           claims
-               ? HostList()
-               : select_retry_hosts(hosts, request.placement, placement, request.max_retry_count),
-           plan);
+           select_idle_hosts(request, placement, retry_hosts, has_own_nodes), retry_hosts, plan);
+  set_cold_universe(request, request.tree.hosts, plan);
   if (!request.job.inherits_environment) {
     auto& names = plan.tree.options->slurm_exported_names;
     names = {"PATH"};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/children/child_job_requester.hpp"
 #include "core/collectives/shutdown.hpp"
 #include "core/fence/fence_participant.hpp"
 #include "core/job/job_runner.hpp"
@@ -25,6 +26,7 @@ struct Node {
         job_table(mesh.get_self()),
         control_tree(mesh),
         job_runner(control_tree, job_table, std::move(ports.get_statistics)),
+        child_jobs(control_tree, job_table),
         store(mesh, job_table, std::move(ports.create_segment), ports.store_limit_bytes),
         fence(
             control_tree, job_table, store,
@@ -45,6 +47,7 @@ struct Node {
   JobTable job_table;
   ControlTree control_tree;
   JobRunner job_runner;
+  ChildJobRequester child_jobs;
   Store store;
   FenceParticipant fence;
   Messenger messenger;

@@ -254,6 +254,18 @@ void JobContext::report_full_store() {
   abort_job(EXIT_FAILURE, "the MPI library's key-value data exceeds --store-limit");
 }
 
+void JobContext::spawn_job(wire::SpawnRequestT request,
+                           std::function<void(const wire::SpawnResultT&)> on_result) {
+  request.job_id = job_.id;
+  node_.child_jobs.request_child_job(
+      std::move(request), [this, handle = std::weak_ptr(handle_),
+                           on_result = std::move(on_result)](const wire::SpawnResultT& result) {
+        if (handle.expired()) return;
+        node_.wait_for_lease();
+        on_result(result);
+      });
+}
+
 void JobContext::send_to_node(NodeIndex node, Frame frame) {
   node_.mesh.send_frame(node, Channel::kForwarded, std::move(frame));
 }

@@ -11,6 +11,7 @@
 #include "core/job/job_table.hpp"
 #include "core/store/segment.hpp"
 #include "os/io/temporary_path.hpp"
+#include "wire/child_job_generated.h"
 #include "wire/frame.hpp"
 #include "wire/job_generated.h"
 
@@ -90,6 +91,11 @@ class JobContext {
   // job. `on_fetched` runs like a Continuation.
   void fetch_ranks(Rank reader, const IndexSet& owners, std::function<void()> on_fetched);
   bool continues_after_deaths() const { return banyan::continues_after_deaths(job_.spec); }
+
+  // Starts a child job for request.rank. `on_result` never runs inline, after that rank has ended,
+  // or after the context is destroyed.
+  void spawn_job(wire::SpawnRequestT request,
+                 std::function<void(const wire::SpawnResultT&)> on_result);
 
   // `node` is another node of the job.
   void send_to_node(NodeIndex node, Frame frame);

@@ -16,7 +16,10 @@ constexpr std::string_view kTokens[] = {"\n",
                                         "cmd=barrier_in",
                                         "cmd=abort exitcode=",
                                         "cmd=finalize",
-                                        "mcmd=spawn"};
+                                        "mcmd=spawn\n",
+                                        "execname=a\nnprocs=",
+                                        "argcnt=1\narg1=",
+                                        "endcmd\n"};
 
 RecordingPmi1Host run_session(std::string_view text, size_t chunk_size) {
   RecordingPmi1Host host;
@@ -26,6 +29,7 @@ RecordingPmi1Host run_session(std::string_view text, size_t chunk_size) {
     const std::string chunk(text.substr(0, std::min(chunk_size, line_size)));
     session.handle_input(chunk);
     if (host.barrier_count < 3) session.complete_barrier(host.barrier_count < 2);
+    if (!std::exchange(host.spawns, {}).empty()) session.complete_spawn(/*has_succeeded=*/true);
     text.remove_prefix(chunk.size());
   }
   return host;

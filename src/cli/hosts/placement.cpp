@@ -146,7 +146,12 @@ Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
                                                              : request.member_indexes)
                                  .to_vector();
   placement.rank_count = count_ranks(placement.member_maps);
-  for (const NodeIndex node : remove_unused_nodes(placement.member_maps)) {
+  const std::vector<NodeIndex> used_nodes = remove_unused_nodes(placement.member_maps);
+  for (NodeIndex node = 0; node < node_indexes.size() && !request.node_count; ++node) {
+    if (!std::ranges::binary_search(used_nodes, node)) placement.idle_hosts.push_back(nodes[node]);
+  }
+  for (const NodeIndex node : used_nodes) {
+    placement.used_hosts.push_back(nodes[node]);
     if (node < node_indexes.size()) placement.node_indexes.push_back(node_indexes[node]);
     placement.node_hosts.push_back(nodes[node].name);
   }

@@ -61,6 +61,8 @@ struct Placement {
   std::vector<std::string> node_hosts;  // the host of each node that has a rank
   std::vector<uint32_t> node_indexes;   // of those nodes, unless only a program names them
   std::vector<std::string> spare_hosts;
+  HostList used_hosts;  // of node_hosts
+  HostList idle_hosts;  // of each other node that the request would allow ranks on
   std::vector<RankMap> member_maps;
   std::vector<uint32_t> member_indexes;  // of member_maps
   uint32_t rank_count = 0;               // of all members together

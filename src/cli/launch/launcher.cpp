@@ -147,6 +147,7 @@ void Launcher::handle_output(const wire::RankOutput& output, std::string_view da
   const auto job = running_jobs_.find(output.job_id());
   if (job == running_jobs_.end()) return;
   OutputSource source{output.job_id(), output.rank(), output.is_stderr() ? kStderr : kStdout};
+  source.child_index = output.child_index();
   if (plan_.is_ensemble) source.member_index = job->second->member_index;
   // A lost node has not ended the incomplete lines of the previous attempt.
   if (std::exchange(run_indexes_[source.job_id], output.run_index()) != output.run_index()) {

@@ -19,6 +19,7 @@ constexpr auto kAliases = std::to_array<Spelling>({
     {"npernode", "--ppn"},
     {"ntasks-per-node", "--ppn"},
     {"perhost", "--ppn"},
+    {"usize", "--universe-size"},
     {"host", "--hosts"},
     {"H", "--hosts"},
     {"nodelist", "--hosts"},

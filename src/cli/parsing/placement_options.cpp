@@ -106,6 +106,9 @@ void add_placement_options(CLI::App& command, RunRequest& request) {
   add_option(command, "--spare-nodes", "K", placement.spare_node_count,
              make_count_parser(0, kMaxNodeCount),
              "The last K nodes replace those that fail to launch");
+  add_option(command, "--universe-size", "N", request.universe_size,
+             make_count_parser(1, kMaxNodeCount * kMaxRanksPerNode),
+             "MPI_UNIVERSE_SIZE; also starts nodes without ranks, up to N slots");
   add_option(command, "--exclude", "HOSTS", placement.excluded_hosts, read_excluded_hosts,
              "Place no rank on these hosts");
   command.add_flag_callback(

@@ -388,7 +388,9 @@ class RunParser {
 
 std::optional<RunRequest> parse_run_arguments(const std::string& command_name,
                                               std::span<const std::string> arguments) {
-  return RunParser(command_name).parse_arguments(arguments);
+  auto request = RunParser(command_name).parse_arguments(arguments);
+  if (request) request->is_mpiexec = command_name.starts_with("mpi");
+  return request;
 }
 
 }  // namespace banyan::cli

@@ -20,6 +20,7 @@
 #include "cli/text/usage_error.hpp"
 #include "core/base/listed_indexes.hpp"
 #include "core/base/placeholders.hpp"
+#include "core/job/job_protocol.hpp"
 #include "core/topology/job_map.hpp"
 #include "os/io/random.hpp"
 #include "os/io/temporary_path.hpp"
@@ -304,12 +305,10 @@ bool is_rank_variable(std::string_view name) {
 }
 
 JobPlan make_job_plan(const JobRequest& request, const RankMap& map, uint32_t member_index) {
-  // The margin is for the headers of the announcements and records that contain a spec.
-  constexpr size_t kMaxSpecSize = kMaxFrameSize - (size_t{64} << 10);
   JobPlan plan = JobPlanner(request, member_index).make_plan(map);
-  if (const size_t size = get_encoded_size(make_frame(plan.spec)); size > kMaxSpecSize) {
+  if (const size_t size = get_encoded_size(make_frame(plan.spec)); size > kMaxJobSpecSize) {
     throw UsageError("the job's programs, arguments and variables take {} bytes; the limit is {}",
-                     size, kMaxSpecSize);
+                     size, kMaxJobSpecSize);
   }
   return plan;
 }

@@ -23,6 +23,8 @@ struct RunRequest {
   std::vector<JobId> dependency_ids;
   int32_t priority = 0;
   uint32_t max_retry_count = 0;
+  std::optional<uint32_t> universe_size;
+  bool is_mpiexec = false;        // by the name of the command
   bool has_program_file = false;  // --configfile or --multi-prog
   bool is_detached = false;
   bool returns_once_queued = false;

@@ -98,6 +98,10 @@ std::string format_jobs(const TreeSnapshot& snapshot) {
     text += fmt::format(kRow, job->job_id, job->phase, job->member_index, job->rank_count,
                         job->nodes.empty() ? "-" : format_set(job->nodes),
                         job->program + (job->is_detached ? " (detached)" : ""));
+    if (job->child_index != 0) {
+      text += fmt::format("    child job {}, spawned by job {}\n", job->child_index,
+                          job->parent_job_id);
+    }
     if (!job->dead_ranks.empty()) {
       text += fmt::format("    dead ranks: {}\n", format_set(job->dead_ranks));
     }
@@ -121,15 +125,18 @@ Json convert_job(const wire::JobStatusT& job) {
                       {"missing_ranks", convert_set(fence->missing_ranks)}});
   }
   // The id is a string, because many JSON readers round 64-bit integers.
-  return {{"job_id", std::to_string(job.job_id)},
-          {"phase", job.phase},
-          {"program", job.program},
-          {"member_index", job.member_index},
-          {"is_detached", job.is_detached},
-          {"rank_count", job.rank_count},
-          {"nodes", convert_set(job.nodes)},
-          {"dead_ranks", convert_set(job.dead_ranks)},
-          {"open_fences", fences}};
+  return {
+      {"job_id", std::to_string(job.job_id)},
+      {"phase", job.phase},
+      {"program", job.program},
+      {"member_index", job.member_index},
+      {"is_detached", job.is_detached},
+      {"parent_job_id", job.child_index == 0 ? Json() : Json(std::to_string(job.parent_job_id))},
+      {"child_index", job.child_index == 0 ? Json() : Json(job.child_index)},
+      {"rank_count", job.rank_count},
+      {"nodes", convert_set(job.nodes)},
+      {"dead_ranks", convert_set(job.dead_ranks)},
+      {"open_fences", fences}};
 }
 
 Json convert_tree(const TreeSnapshot& snapshot) {

@@ -24,6 +24,19 @@ Json convert_statistics(const wire::Statistics& statistics) {
           {"peak_memory_bytes", statistics.peak_memory_bytes()}};
 }
 
+Json convert_child(const wire::ChildResultT& child) {
+  return {{"index", child.index},
+          {"parent_index", child.parent_index},
+          {"parent_rank", child.parent_rank},
+          {"program", child.program},
+          {"rank_count", child.rank_count},
+          {"nodes", IndexSet::from_wire(child.nodes).to_vector()},
+          {"has_started", child.has_started},
+          {"exit_status", child.exit_status},
+          {"reason", child.reason},
+          {"dead_ranks", IndexSet::from_wire(child.dead_ranks).to_vector()}};
+}
+
 void add_run_details(const wire::JobFinishedT& job, Json& result) {
   constexpr double kMicrosecondsPerSecond = 1e6;
   result["cpu_time_s"] = static_cast<double>(job.cpu_time_us) / kMicrosecondsPerSecond;
@@ -38,6 +51,10 @@ void add_run_details(const wire::JobFinishedT& job, Json& result) {
   result["rank_states"] = job.rank_states;
   result["attempt_count"] = job.attempt_count;
   result["warnings"] = job.warnings;
+  result["child_count"] = job.child_count;
+  result["child_cpu_time_s"] = static_cast<double>(job.child_cpu_time_us) / kMicrosecondsPerSecond;
+  result["children"] = Json::array();
+  for (const auto& child : job.children) result["children"].push_back(convert_child(child));
 }
 
 // The nodes of the last attempt, or the submitted ones if the job never had nodes.
@@ -56,7 +73,7 @@ wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& resu
   std::map<Rank, std::string> rank_hosts;
   Rank first_rank = 0;
   for (const JobPlan& member : plan.jobs) {
-    const wire::JobFinishedT job = result.get_job_result(member.spec.job_id);
+    wire::JobFinishedT job = result.get_job_result(member.spec.job_id);
     const JobMap map = JobMap::from_blocks(member.spec.map).value();
     merge_drained_votes(root, {.maximum = job.root});
     merge_drained_votes(daemons, {.maximum = job.daemon_maximum});
@@ -79,7 +96,10 @@ wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& resu
     }
     merge_drained_votes(daemons, usage);
     combined.attempt_count = std::max(combined.attempt_count, job.attempt_count);
+    combined.child_count += job.child_count;
+    combined.child_cpu_time_us += job.child_cpu_time_us;
     if (!plan.is_ensemble) {
+      combined.children = std::move(job.children);
       combined.rank_states = job.rank_states;
       combined.job_id = job.job_id;
       combined.warnings = job.warnings;

@@ -13,6 +13,7 @@
 #include "client/monitor.hpp"
 #include "client/parse_integer.hpp"
 #include "client/pmi/direct_reader.hpp"
+#include "client/pmi/spawn_call.hpp"
 #include "client/pmi/wire_client.hpp"
 #include "rank_abi/rank_protocol.hpp"
 
@@ -156,7 +157,7 @@ void flush_streams() {
 
 int PMI_Init(int* spawned) {
   if (spawned == nullptr) return PMI_ERR_INVALID_ARG;
-  *spawned = PMI_FALSE;
+  *spawned = parse_variable<int>("PMI_SPAWNED").value_or(0) != 0 ? PMI_TRUE : PMI_FALSE;
   const std::scoped_lock lock(state.monitor);
   if (state.is_initialized) return PMI_SUCCESS;
   state.wire.set_socket(parse_variable<int>("PMI_FD").value_or(-1));
@@ -207,7 +208,10 @@ int PMI_Get_size(int* size) { return copy_integer(state.rank_count, size); }
 
 int PMI_Get_rank(int* rank) { return copy_integer(state.rank, rank); }
 
-int PMI_Get_universe_size(int* size) { return PMI_Get_size(size); }
+int PMI_Get_universe_size(int* size) {
+  return call_locked({size},
+                     [&] { return request_integer("cmd=get_universe_size", " size=", *size); });
+}
 
 int PMI_Get_appnum(int* appnum) {
   return call_locked({appnum},
@@ -292,9 +296,18 @@ int PMI_Unpublish_name(const char* /*service_name*/) { return PMI_FAIL; }
 
 int PMI_Lookup_name(const char* /*service_name*/, char* /*port*/) { return PMI_FAIL; }
 
-int PMI_Spawn_multiple(int /*count*/, const char* /*commands*/[], const char** /*arguments*/[],
-                       const int /*max_process_counts*/[], const int /*info_counts*/[],
-                       const PMI_keyval_t* /*infos*/[], int /*preput_count*/,
-                       const PMI_keyval_t /*preputs*/[], int /*errors*/[]) {
-  return call_locked({}, [] { return send_request({"mcmd=spawn"}); });
+int PMI_Spawn_multiple(int count, const char* commands[], const char** arguments[],
+                       const int max_process_counts[], const int info_counts[],
+                       const PMI_keyval_t* infos[], int preput_count, const PMI_keyval_t preputs[],
+                       int errors[]) {
+  return call_locked({commands, max_process_counts}, [&] {
+    const SpawnCall call{count,       commands, arguments,    max_process_counts,
+                         info_counts, infos,    preput_count, preputs};
+    if (!is_valid_spawn_call(call)) return PMI_ERR_INVALID_ARG;
+    const int status = request_spawn(state.wire, call) ? PMI_SUCCESS : PMI_FAIL;
+    for (int index = 0; errors != nullptr && index < count; ++index) {
+      errors = std::fill_n(errors, max_process_counts[index], status == PMI_SUCCESS ? 0 : 1);
+    }
+    return status;
+  });
 }

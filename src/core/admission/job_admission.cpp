@@ -38,7 +38,7 @@ bool JobQueue::admit_child_jobs() {
   Job* newest_waiting_job = nullptr;
   for (const auto& [order, job_id] : child_jobs_) {
     Job& job = jobs_.at(job_id);
-    const JobId parent_id = job.entry.spec->parent_job_id;
+    const JobId parent_id = find_owner_run(job.entry.spec->parent_job_id);
     if (!running_jobs_.contains(parent_id)) continue;
     if (!job.run_map) {
       const bool is_ready = waiting_jobs_.contains(get_queue_key(job)) &&
@@ -275,6 +275,7 @@ void JobQueue::add_run(Job& job, JobMap map, Duration age) {
 void JobQueue::free_slots(Job& job) {
   if (!job.run_map || std::exchange(job.has_freed_slots, true)) return;
   pool_->free_slots(*job.run_map);
+  child_admission_->update_slots(job.get_run_id());
   rank_limits_.release_resources(job.get_run_id(), job.get_resource_class(),
                                  job.run_map->get_all_nodes());
   schedule_admission();

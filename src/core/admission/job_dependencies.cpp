@@ -9,8 +9,13 @@
 
 namespace banyan {
 
+JobId JobQueue::find_owner_run(JobId id) const {
+  const banyan::Job* job = root_ == nullptr ? nullptr : root_->job_table.find_job(id);
+  return job == nullptr ? id : get_owner_id(*job);
+}
+
 JobId JobQueue::resolve_run_id(JobId id) const {
-  const auto run = running_jobs_.find(id);
+  const auto run = running_jobs_.find(find_owner_run(id));
   return run == running_jobs_.end() ? id : run->second->entry.job_id;
 }
 

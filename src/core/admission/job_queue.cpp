@@ -74,12 +74,39 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
     const Job* job = find_running_job(run_id);
     return job == nullptr ? std::vector<std::string>() : make_run_environment(*job);
   };
+  ports.on_spawned_job_finished = [this](const wire::JobSpecT& spec,
+                                         const wire::JobFinishedT& result) {
+    child_admission_->handle_finished_child(spec, result);
+    schedule_admission();
+  };
   return ports;
+}
+
+ChildAdmission::Ports JobQueue::make_child_ports() {
+  const auto get_owner = [this](JobId run_id) {
+    const Job& job = *running_jobs_.at(run_id);
+    return ChildAdmission::Owner{
+        .pool = *pool_,
+        .held_map = job.run_map && !job.has_freed_slots ? &*job.run_map : nullptr,
+        .excluded_nodes = get_excluded_nodes(job),
+        .launch_timeout = milliseconds(get_options(job).launch_timeout_ms),
+        .is_suspended = is_suspended(job)};
+  };
+  return {.get_owner = get_owner,
+          .get_environment =
+              [this](JobId run_id) { return make_run_environment(*running_jobs_.at(run_id)); },
+          .log_event =
+              [this](JobId run_id, std::string type, IndexSet nodes, const std::string& text,
+                     std::optional<int> exit_status) {
+                log_job_event(running_jobs_.at(run_id)->entry, std::move(type), std::move(nodes),
+                              text, exit_status);
+              }};
 }
 
 void JobQueue::attach_root(Root& root, std::vector<uint32_t> slot_counts) {
   root_ = &root;
   pool_.emplace(root.control_tree, decision_log_, rank_limits_, std::move(slot_counts));
+  child_admission_.emplace(root.control_tree, root.job_table, root.jobs, make_child_ports());
   root.control_tree.reporter.get_dispatcher().add_handler<wire::InputProgressT>(
       [this](NodeIndex origin, const wire::InputProgressT& report) {
         handle_input_progress(origin, report);
@@ -124,8 +151,10 @@ bool JobQueue::defer_refusal(Job& job) {
 }
 
 void JobQueue::start_cold_tree(Root& root, MapTranslator translate_map,
-                               std::vector<uint32_t> slot_counts) {
+                               std::vector<uint32_t> slot_counts,
+                               std::vector<uint32_t> child_slot_counts) {
   attach_root(root, std::move(slot_counts));
+  pool_->set_child_slot_counts(std::move(child_slot_counts));
   translate_map_ = std::move(translate_map);
   tree_launch_duration_ = scheduler_.get_time() - creation_time_;
   for (const JobId job_id : get_unfinished_jobs()) pin_job(jobs_.at(job_id));
@@ -169,6 +198,7 @@ void JobQueue::start_admission() {
   settle_loaded_jobs();
   is_admitting_ = true;
   load_suspensions();
+  child_admission_->start_admission();
   // Nodes may have died during a new root's recovery, and a resumed queue may have fewer.
   if (!root_->control_tree.mesh.get_view().dead_nodes.empty()) defer_detached_refusals();
   refuse_oversized_jobs();
@@ -508,6 +538,14 @@ std::optional<JobId> JobQueue::find_run_id(JobId job_id) const {
   return entry->second.get_run_id();
 }
 
+IndexSet JobQueue::find_job_nodes() const {
+  IndexSet nodes = pool_->find_job_nodes();
+  for (const auto& [run_id, job] : root_->job_table.get_jobs()) {
+    if (is_spawned(job.spec)) nodes |= job.map.get_all_nodes();
+  }
+  return nodes;
+}
+
 std::vector<JobId> JobQueue::get_unfinished_jobs() const {
   std::vector<JobId> job_ids;
   job_ids.reserve(jobs_.size());
@@ -526,6 +564,9 @@ void JobQueue::complete_status(wire::TreeStatusT& status) const {
     pool_->describe_slots(status);
   }
   for (const auto& job : status.jobs) {
+    if (const auto parent = running_jobs_.find(job->parent_job_id); parent != running_jobs_.end()) {
+      job->parent_job_id = parent->second->entry.job_id;
+    }
     const auto entry = running_jobs_.find(job->job_id);
     if (entry == running_jobs_.end()) continue;
     job->job_id = entry->second->entry.job_id;

@@ -16,6 +16,7 @@
 #include "core/admission/job_ledger.hpp"
 #include "core/admission/node_pool.hpp"
 #include "core/admission/queue_recorder.hpp"
+#include "core/children/child_admission.hpp"
 #include "core/join/host_index.hpp"
 #include "core/root.hpp"
 #include "core/stored_queue/stored_queue.hpp"
@@ -48,8 +49,10 @@ class JobQueue {
 
   // Fills in the ports through which the JobCoordinator reports to this queue.
   JobCoordinator::Ports add_coordinator_ports(JobCoordinator::Ports ports);
-  // slot_counts is indexed by node, and has the slots that only retries use.
-  void start_cold_tree(Root& root, MapTranslator translate_map, std::vector<uint32_t> slot_counts);
+  // slot_counts is indexed by node, and has the slots that only retries use. child_slot_counts is
+  // as in NodePool.
+  void start_cold_tree(Root& root, MapTranslator translate_map, std::vector<uint32_t> slot_counts,
+                       std::vector<uint32_t> child_slot_counts = {});
   // Both end every job of a cold launch, present and future.
   void abort_all_jobs(int exit_status, const std::string& reason);
   void fail_cold_tree(const std::string& reason);
@@ -94,8 +97,10 @@ class JobQueue {
   QueueRecorder& get_recorder() { return recorder_; }
   const IndexSet& get_drained_nodes() const { return pool_->get_drained_nodes(); }
   IndexSet get_reserve_nodes() const { return pool_->get_reserve_nodes(); }
-  IndexSet find_job_nodes() const { return pool_->find_job_nodes(); }
-  // The job of a running run, whose ranks know only the run's id. Any other id is unchanged.
+  // With those of spawned jobs.
+  IndexSet find_job_nodes() const;
+  // The job of a running run, or of a spawned job's owner: ranks know only the run's id. Any other
+  // id is unchanged.
   JobId resolve_run_id(JobId id) const;
   std::optional<JobId> find_run_id(JobId job_id) const;
   std::vector<JobId> get_unfinished_jobs() const;
@@ -158,7 +163,10 @@ class JobQueue {
   const std::string& get_name(const wire::JobEntryT& entry) const;
   Job* find_job(JobId job_id);
   Job* find_running_job(JobId run_id);
+  // Any other id than that of a spawned job is unchanged.
+  JobId find_owner_run(JobId id) const;
   void attach_root(Root& root, std::vector<uint32_t> slot_counts);
+  ChildAdmission::Ports make_child_ports();
   Job& track_job(wire::JobEntryT& entry, Duration age);
   // Takes the job out of waiting_jobs_ or blocked_jobs_.
   void dequeue_job(const Job& job);
@@ -239,6 +247,7 @@ class JobQueue {
   Root* root_ = nullptr;
   RankLimits rank_limits_{scheduler_, [this] { schedule_admission(); }};
   std::optional<NodePool> pool_;
+  std::optional<ChildAdmission> child_admission_;
   MapTranslator translate_map_;  // only in a cold launch
   std::optional<wire::AbortJobT> tree_failure_;
   std::set<SubmissionId> suspended_submissions_;

@@ -5,6 +5,7 @@
 
 #include "core/admission/decision_log.hpp"
 #include "core/admission/rank_limits.hpp"
+#include "core/children/slot_pool.hpp"
 #include "core/collectives/control_tree.hpp"
 #include "core/topology/job_map.hpp"
 #include "wire/status_generated.h"
@@ -23,7 +24,7 @@ struct ResidentNodes {
   uint32_t spare_node_count = 0;
 };
 
-class NodePool {
+class NodePool final : public SlotPool {
  public:
   // slot_counts is indexed by node. Loads the drained nodes from the records of `tree`.
   NodePool(ControlTree& tree, DecisionLog& decision_log, const RankLimits& rank_limits,
@@ -33,15 +34,25 @@ class NodePool {
   void add_slots(const JobMap& map);
   void update_nodes(ResidentNodes nodes);
   // Without the reserve.
-  IndexSet get_live_nodes() const;
+  IndexSet get_live_nodes() const override;
   // The highest live nodes. So a death releases one, and a join takes no node out of use.
-  IndexSet get_reserve_nodes() const;
+  IndexSet get_reserve_nodes() const override;
   // Indexed by node; 0 outside of `nodes`.
   std::vector<uint32_t> get_slot_counts(const IndexSet& nodes, uint64_t resource_class) const;
   uint32_t get_max_slot_count(const IndexSet& nodes, uint64_t resource_class) const;
   // Those that have a job, also if they are dead.
   IndexSet find_job_nodes() const;
-  uint32_t get_rank_count(NodeIndex node) const { return rank_counts_.at(node); }
+  uint32_t get_rank_count(NodeIndex node) const override { return rank_counts_.at(node); }
+  // In a cold launch, whose slots are otherwise only those of its jobs. Indexed by node.
+  void set_child_slot_counts(std::vector<uint32_t> counts) {
+    child_slot_counts_ = std::move(counts);
+  }
+  uint32_t get_child_slot_count(NodeIndex node) const override {
+    return std::max(slot_counts_.at(node),
+                    node < child_slot_counts_.size() ? child_slot_counts_[node] : 0);
+  }
+  void borrow_slots(NodeIndex node, uint32_t count) override { rank_counts_.at(node) += count; }
+  void return_slots(NodeIndex node, uint32_t count) override { rank_counts_.at(node) -= count; }
   void describe_slots(wire::TreeStatusT& status) const {
     status.slot_counts = slot_counts_;
     status.used_slot_counts = rank_counts_;
@@ -65,7 +76,7 @@ class NodePool {
   // Whether the live nodes of `map` would not refuse it, except for good.
   bool is_within_load_limits(const JobMap& map, uint64_t resource_class) const;
 
-  const IndexSet& get_drained_nodes() const { return drained_nodes_; }
+  const IndexSet& get_drained_nodes() const override { return drained_nodes_; }
   void set_drained(const IndexSet& nodes, bool is_drained, std::string_view cause);
 
   // The evidence for draining a node. record_success returns the nodes that it has drained.
@@ -92,6 +103,7 @@ class NodePool {
   DecisionLog& decision_log_;
   const RankLimits& rank_limits_;
   std::vector<uint32_t> slot_counts_;
+  std::vector<uint32_t> child_slot_counts_;
   std::vector<uint32_t> rank_counts_;
   std::vector<uint32_t> job_counts_;
   std::map<NodeIndex, uint32_t> load_limits_;

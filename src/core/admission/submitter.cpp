@@ -200,7 +200,9 @@ bool Submitter::accept_output(const wire::RankOutput& output) {
   receipt_timer_.start_unless_pending({}, [this] { send_receipt(); });
   const auto job = jobs_.find(output.job_id());
   if (job == jobs_.end()) return false;
-  const std::pair stream(output.job_id() + output.run_index(), output.node());
+  const JobId run_id = output.job_id() + output.run_index();
+  const std::pair stream(output.child_job_id() != 0 ? output.child_job_id() : run_id,
+                         output.node());
   uint64_t& sequence = job->second.output_sequences[stream];
   const bool is_next = output.sequence() == sequence + 1;
   if (is_next) ++sequence;

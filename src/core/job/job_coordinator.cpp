@@ -70,6 +70,8 @@ void JobCoordinator::add_vote_handlers() {
     save_record(*run);
     run->deadline_timer.cancel();
     report_phase(key.job_id, wire::Phase::Started);
+    if (is_spawned(run->job.spec)) send_spawn_result(*run, {});
+    pass_failure_to_parent(*run, /*ends_parent=*/false);
   });
   votes.add_handler<wire::RanksExited>([this](const VoteKey& key, const wire::RanksExited&) {
     if (const Run* run = find_run(key.job_id)) {
@@ -173,8 +175,10 @@ void JobCoordinator::add_report_handlers() {
         Run* run = find_run(output.job_id());
         if (run == nullptr) return;
         run->has_recent_output = true;
-        ports_.send_to_launcher(output.job_id(), frame);
+        send_to_launcher(*run, frame);
       });
+  reports.add_handler<wire::SpawnReceiptT>(
+      [this](NodeIndex, const wire::SpawnReceiptT& receipt) { handle_spawn_receipt(receipt); });
 }
 
 JobCoordinator::Run* JobCoordinator::find_run(JobId job_id) {
@@ -227,6 +231,7 @@ void JobCoordinator::submit_job(wire::JobSpecT spec, Duration launch_timeout) {
     return;
   }
   Run& run = add_run(*job, launch_timeout, /*age=*/{});
+  attach_child(run);
   save_record(run);
   spec.environment = std::move(environment);
   spec.shared_rank_count = job->spec.shared_rank_count;
@@ -250,7 +255,17 @@ JobCoordinator::Run& JobCoordinator::add_run(const Job& job, Duration launch_tim
 }
 
 void JobCoordinator::signal_job(const wire::SignalJobT& request) {
-  if (const Run* run = find_run(request.job_id)) announce_frame(*run, make_frame(request));
+  const Run* run = find_run(request.job_id);
+  if (run == nullptr) return;
+  announce_frame(*run, make_frame(request));
+  const bool stops_ranks = request.signal_number == SIGSTOP || request.signal_number == SIGTSTP;
+  for (const Run* child : list_children(*run)) {
+    // A child with a launcher gets the signal from that process, which is one of its parent's.
+    if (!is_spawned(child->job.spec) || (child->phase == Phase::kEnding && stops_ranks)) continue;
+    signal_job({.job_id = child->job.id,
+                .signal_number = request.signal_number,
+                .request_id = request.request_id});
+  }
 }
 
 void JobCoordinator::send_input(JobId job_id, const Frame& frame) {
@@ -273,6 +288,7 @@ void JobCoordinator::abort_job(const wire::AbortJobT& request) {
 // The nodes' own SIGKILL after the kill timeout spares core dumps.
 void JobCoordinator::limit_core_dumps(Run& run) {
   if (std::exchange(run.is_end_requested, true)) return;
+  for (Run* child : list_children(run)) limit_core_dumps(*child);
   if (run.phase == Phase::kEnding) save_record(run);  // in earlier phases, end_job saves it
   run.core_dump_timer.start(get_kill_timeout(run), [this, &run] {
     if (run.has_recent_core_dump) end_job(run, SIGKILL);
@@ -286,10 +302,17 @@ void JobCoordinator::set_output_paused(bool is_paused) {
 }
 
 void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes) {
+  if (is_spawned(run.job.spec) && newly_dead_nodes.contains(run.job.spec.child->parent_node)) {
+    withdraw_unclaimed_child(run);
+  }
   const IndexSet lost_nodes = newly_dead_nodes & run.job.map.get_all_nodes();
   if (lost_nodes.empty()) return;
   run.result.may_have_live_ranks |= run.phase != Phase::kPreparing;
   if (run.phase != Phase::kPreparing) wait_for_leases(run, lost_nodes - exited_nodes_);
+  if (run.phase == Phase::kPreparing && run.failures.empty() && is_spawned(run.job.spec)) {
+    for (const NodeIndex node : lost_nodes.to_vector())
+      run.family.rank_limits.emplace_back(node, 0);
+  }
   const bool is_launching = run.phase < Phase::kRunning;
   const IndexSet new_nodes = lost_nodes - run.get_lost_nodes();  // for a new root
   const wire::FailureT loss{
@@ -355,12 +378,14 @@ void JobCoordinator::confirm_exit(NodeIndex node) {
 
 // No rank runs, and the node that has refused the job will not vote on its end.
 void JobCoordinator::handle_refusal(NodeIndex origin, const wire::JobRefusedT& refusal) {
-  ports_.on_refusal(origin, refusal);
+  if (!refusal.is_spawned) ports_.on_refusal(origin, refusal);
   Run* run = find_run(refusal.job_id);
   if (run == nullptr || (!run->awaits_prepared_vote() && run->phase != Phase::kEnding)) return;
   // A refusal is the cause only of a run whose job is queued again.
   if (run->failures.empty()) {
     run->result.node_job_capacity = refusal.max_load;
+    const uint32_t rank_count = run->job.map.get_ranks(origin).size();
+    run->family.rank_limits.emplace_back(origin, std::min(refusal.max_rank_count, rank_count - 1));
     add_node_failure(*run, origin,
                      {.kind = wire::FailureKind::NodeError,
                       .exit_status = kLaunchFailureStatus,
@@ -410,6 +435,8 @@ void JobCoordinator::end_job(Run& run, int signal_number) {
                           .kill_timeout_ms = static_cast<uint64_t>(kill_timeout.count())}));
   start_end_timeout(run, signal_number == SIGKILL ? kTerminationGracePeriod : kill_timeout);
   run.slow_end_timer.start_unless_pending(kSlowEndDelay, [this, &run] { report_slow_end(run); });
+  end_children(run.job.id, signal_number);
+  pass_failure_to_parent(run, /*ends_parent=*/true);
 }
 
 // No rank may remain 30 s after a failed launch, whatever the job's own timeout is.
@@ -443,21 +470,24 @@ void JobCoordinator::start_end_timeout(Run& run, Duration kill_timeout) {
     const bool has_file_output = !run.nodes_with_file_output.empty();
     if (is_output_paused_ || run.has_recent_output ||
         ((run.has_recent_core_dump || has_file_output) && !run.is_end_requested) ||
-        (!run.is_output_discarded && ports_.is_output_pending(run.job.id))) {
+        (!run.is_output_discarded && ports_.is_output_pending(get_owner_id(run.job)))) {
       start_end_timeout(run, kTerminationGracePeriod);
       return;
     }
     if (has_file_output) add_warning(run, kBlockedOutputWarning, run.nodes_with_file_output);
-    run.result.may_have_live_ranks = true;
+    run.result.may_have_live_ranks |= !run.is_finish_deferred;
     finish_job(run);
   });
 }
 
 void JobCoordinator::finish_job(Run& run) {
-  run.is_finish_deferred = run.lease_timer.is_pending() || run.exit_report_timer.is_pending();
+  run.is_finish_deferred = run.lease_timer.is_pending() || run.exit_report_timer.is_pending() ||
+                           !run.family.child_ids.empty();
   if (run.is_finish_deferred) return;
   send_warnings(run);
-  run.phase = Phase::kFinished;
+  const bool is_cut_short = std::exchange(run.phase, Phase::kFinished) == Phase::kEnding ||
+                            run.get_lost_nodes() == run.job.map.get_all_nodes();
+  pass_failure_to_parent(run, /*ends_parent=*/is_cut_short);
   wire::JobFinishedT result = make_result(run);
   result.root = subtract_baseline(ports_.get_statistics(), run.baseline);
   result.node_count = run.job.map.get_all_nodes().size();
@@ -468,10 +498,16 @@ void JobCoordinator::finish_job(Run& run) {
   tree_.announcer.announce_frame(run.job.map.get_all_nodes(),
                                  make_frame(wire::RemoveJobT{.job_id = result.job_id}),
                                  Durability::kDurableInGroupCommit);
+  detach_child(run, result);
+  const auto spawned_spec = is_spawned(run.job.spec) ? std::optional(run.job.spec) : std::nullopt;
   runs_.erase(result.job_id);
   job_table_.remove_job(result.job_id);
   tree_.reducer.retire_job(result.job_id);
-  ports_.send_to_launcher(result.job_id, make_frame(result));
+  if (spawned_spec) {
+    ports_.on_spawned_job_finished(*spawned_spec, result);
+  } else {
+    ports_.send_to_launcher(result.job_id, make_frame(result));
+  }
   erase_record(result.job_id);
 }
 

@@ -1,12 +1,14 @@
 // The root's side of the job protocol. It decides each job's dead ranks and exit status.
 #pragma once
 
+#include <csignal>
 #include <map>
 #include <optional>
 #include <string>
 
 #include "core/collectives/control_tree.hpp"
 #include "core/job/job_failures.hpp"
+#include "core/job/job_family.hpp"
 #include "core/job/job_protocol.hpp"
 #include "core/job/job_table.hpp"
 #include "core/job/job_warnings.hpp"
@@ -59,6 +61,9 @@ class JobCoordinator {
     std::function<std::vector<std::string>(JobId)> get_environment = [](JobId) {
       return std::vector<std::string>();
     };
+    // In place of the JobFinished of a spawned job.
+    std::function<void(const wire::JobSpecT&, const wire::JobFinishedT&)> on_spawned_job_finished =
+        [](const wire::JobSpecT&, const wire::JobFinishedT&) {};
   };
 
   struct RecordedRun {
@@ -101,6 +106,22 @@ class JobCoordinator {
   void restore_jobs();
   std::optional<RecordedRun> find_recorded_run(JobId job_id) const;
   std::string describe_nodes(const IndexSet& nodes) const;
+  std::vector<std::string> get_host_names(const IndexSet& nodes) const;
+
+  // The rest is for child jobs (job_children.cpp). submit_job attaches a spec with a `child` to its
+  // parent, which must pass this check.
+  bool can_have_children(JobId job_id) const;
+  void end_children(JobId job_id, int signal_number = SIGTERM);
+  // Whether the request's job and node exist, and no root has passed it to one of the next two.
+  bool is_request_open(NodeIndex origin, const wire::SpawnRequestT& request) const;
+  void refuse_spawn_request(NodeIndex origin, const wire::SpawnRequestT& request,
+                            const std::string& reason);
+  // Sets the job's id, which it returns, and its index.
+  JobId submit_spawned_job(wire::JobSpecT spec, Duration launch_timeout);
+  // The unfinished spawned jobs that descend from a run, without any step in between.
+  std::vector<JobId> list_spawned_jobs(JobId job_id) const;
+  // Those that are known to have died or exited.
+  IndexSet get_ended_ranks(JobId job_id) const;
 
  private:
   enum class Phase : uint8_t { kPreparing, kStarting, kRunning, kEnding, kFinished };
@@ -120,7 +141,8 @@ class JobCoordinator {
           exit_report_timer(scheduler),
           time_limit_timer(scheduler),
           warning_timer(scheduler),
-          slow_end_timer(scheduler) {}
+          slow_end_timer(scheduler),
+          child_timer(scheduler) {}
 
     // A new root cannot tell whether a job on one node has started (job_recovery.cpp).
     bool awaits_prepared_vote() const {
@@ -160,7 +182,7 @@ class JobCoordinator {
     bool has_recent_core_dump = false;
     IndexSet nodes_with_file_output;  // have sent FileOutputPending during this end timeout
     bool is_end_requested = false;    // by the user or the time limit; no core dump is then awaited
-    bool is_finish_deferred = false;  // while lease_timer or exit_report_timer is pending
+    bool is_finish_deferred = false;  // for lease_timer, exit_report_timer or a child
     wire::Statistics baseline;        // of a resident tree: the root's counters before the job
     Timer deadline_timer;             // for the launch, then for the end
     Timer death_timer;
@@ -171,6 +193,8 @@ class JobCoordinator {
     Timer time_limit_timer;
     Timer warning_timer;
     Timer slow_end_timer;
+    JobFamily family;
+    Timer child_timer;  // after a child has finished
   };
 
   Run* find_run(JobId job_id);
@@ -204,13 +228,28 @@ class JobCoordinator {
   void add_warning(Run& run, const std::string& text, const IndexSet& nodes);
   void send_warnings(Run& run);
   void report_slow_end(Run& run) const;
-  std::vector<std::string> get_host_names(const IndexSet& nodes) const;
   NodeDescriber make_node_describer() const;
   void add_root_failure(Run& run, const wire::FailureT& failure);
   void add_node_failure(Run& run, NodeIndex origin, const wire::FailureT& failure);
   // Follows each addition to run.failures.
   void apply_failure(Run& run, const wire::FailureT& failure, bool is_first);
+  static bool has_survivors(const Run& run);
   wire::JobFinishedT make_result(const Run& run) const;
+
+  // For a spawned job, passes on only output and warnings, as frames of its owner.
+  void send_to_launcher(const Run& run, const Frame& frame) const;
+  Run* find_parent(const Run& run);
+  std::vector<Run*> list_children(const Run& run);
+  void attach_child(const Run& run);
+  void withdraw_child(Run& run, const std::string& reason, int signal_number);
+  void withdraw_unclaimed_child(Run& run);
+  void handle_spawn_receipt(const wire::SpawnReceiptT& receipt);
+  void report_spawn_error(Run& parent, Rank rank, const std::string& reason);
+  void send_spawn_result(const Run& run, wire::SpawnResultT result);
+  void pass_failure_to_parent(const Run& run, bool ends_parent);
+  void detach_child(const Run& run, const wire::JobFinishedT& result);
+  void answer_finished_child(const Run& run, Run& parent, const wire::JobFinishedT& result);
+  void record_child_result(const Run& run, Run& parent, const wire::JobFinishedT& result);
 
   ControlTree& tree_;
   JobTable& job_table_;

@@ -59,6 +59,7 @@ void JobCoordinator::apply_failure(Run& run, const wire::FailureT& failure, bool
   if (!is_first) return;
   save_record(run);
   report_failure(run.job.id);
+  pass_failure_to_parent(run, /*ends_parent=*/false);
 }
 
 void JobCoordinator::handle_failures(NodeIndex origin, const wire::RanksFailedT& report) {
@@ -142,8 +143,7 @@ void JobCoordinator::report_slow_end(Run& run) const {
   const wire::JobFinishedT result = make_result(run);
   if (!result.has_started) return;  // a failed launch has no work to wait for
   const std::string text = result.reason + "; waiting for the job's processes and output";
-  ports_.send_to_launcher(run.job.id,
-                          make_frame(wire::WarningT{.job_id = run.job.id, .text = text}));
+  send_to_launcher(run, make_frame(wire::WarningT{.job_id = run.job.id, .text = text}));
 }
 
 void JobCoordinator::add_warning(Run& run, const std::string& text, const IndexSet& nodes) {
@@ -154,9 +154,16 @@ void JobCoordinator::add_warning(Run& run, const std::string& text, const IndexS
 
 void JobCoordinator::send_warnings(Run& run) {
   for (std::string& line : run.warnings.close_lines(make_node_describer())) {
-    ports_.send_to_launcher(
-        run.job.id, make_frame(wire::WarningT{.job_id = run.job.id, .text = std::move(line)}));
+    send_to_launcher(run,
+                     make_frame(wire::WarningT{.job_id = run.job.id, .text = std::move(line)}));
   }
+}
+
+// Only a node that is live at the end confirms that its ranks have exited with 0.
+bool JobCoordinator::has_survivors(const Run& run) {
+  return run.family.has_surviving_child ||
+         !(run.failed_ranks | run.job.map.get_ranks(run.get_lost_nodes()))
+              .contains(run.job.map.get_all_ranks());
 }
 
 wire::JobFinishedT JobCoordinator::make_result(const Run& run) const {
@@ -164,10 +171,9 @@ wire::JobFinishedT JobCoordinator::make_result(const Run& run) const {
   result.job_id = run.job.id;
   result.warnings = run.warnings.get_lines();
   IndexSet dead_ranks = run.failed_ranks;
-  // Only a node that is live at the end confirms that its ranks have exited with 0.
-  const bool has_survivors = !(dead_ranks | run.job.map.get_ranks(run.get_lost_nodes()))
-                                  .contains(run.job.map.get_all_ranks());
-  const bool tolerates_deaths = has_survivors || !run.failures.empty();
+  // A spawned job may consist of one replacement, whose death its parent survives.
+  const bool tolerates_deaths =
+      has_survivors(run) || is_spawned(run.job.spec) || !run.failures.empty();
   const JobFailures& failures = tolerates_deaths ? run.failures : run.tolerated_deaths;
   if (tolerates_deaths && !run.tolerated_deaths.empty() &&
       !(dead_ranks.empty() && run.tolerated_deaths.get_lost_nodes().empty())) {
@@ -192,7 +198,8 @@ wire::JobFinishedT JobCoordinator::make_result(const Run& run) const {
     result.failure_time = failures.get_failure_time();
     // A rank's own failure is no failure of the launch, although it can precede the JobStarted
     // vote.
-    result.has_started |= cause.kind == wire::FailureKind::Rank;
+    result.has_started |=
+        cause.kind == wire::FailureKind::Rank || cause.kind == wire::FailureKind::Child;
     dead_ranks |= IndexSet::from_wire(cause.dead_ranks) - run.finished_ranks;
   }
   result.dead_ranks = dead_ranks.to_wire();
@@ -202,7 +209,7 @@ wire::JobFinishedT JobCoordinator::make_result(const Run& run) const {
 // Every live node's ranks have succeeded in time, and only their votes were late.
 void JobCoordinator::withdraw_time_limit(Run& run) {
   if (run.failures.empty() || run.failures.get_cause().kind != wire::FailureKind::TimeLimit ||
-      run.is_output_discarded || !run.get_lost_nodes().empty()) {
+      run.is_output_discarded || !run.get_lost_nodes().empty() || run.result.child_count != 0) {
     return;
   }
   run.failures.withdraw_time_limit();

@@ -17,7 +17,8 @@ Duration to_bounded_duration(uint64_t duration_us) {
 
 // Equal errors of several nodes are one failure.
 bool is_same_failure(const wire::FailureT& left, const wire::FailureT& right) {
-  return left.kind == right.kind && left.rank == right.rank && left.text == right.text;
+  return left.kind == right.kind && left.rank == right.rank &&
+         (left.kind == Kind::Child || left.text == right.text);
 }
 
 std::string describe_loss(const IndexSet& nodes, const JobMap& map,
@@ -101,6 +102,12 @@ bool JobFailures::add_node_failure(NodeIndex origin, const wire::FailureT& failu
   return is_earliest || is_same_failure(failure, select_cause());
 }
 
+void JobFailures::add_child_failure(const wire::FailureT& failure, TimePoint time) {
+  if (inherited_cause_ && is_same_failure(failure, *inherited_cause_)) inherited_cause_ = failure;
+  if (earliest_ && is_same_failure(failure, earliest_->failure)) earliest_->failure = failure;
+  merge_failure(failure, time);
+}
+
 void JobFailures::add_failure_age(NodeIndex origin, const wire::FailureT& failure,
                                   const wire::FailureAgeT& report, TimePoint report_time) {
   const Duration age = to_bounded_duration(report.age_us);
@@ -168,7 +175,9 @@ const wire::FailureT& JobFailures::select_cause() const {
     }
   }
   if (first == nullptr) throw std::logic_error("a job without a failure has no cause");
-  if (first->failure.kind != Kind::Rank) return first->failure;
+  if (first->failure.kind != Kind::Rank && first->failure.kind != Kind::Child) {
+    return first->failure;
+  }
   const auto loss = std::ranges::find_if(
       losses_, [&](const Loss& entry) { return entry.cutoff_time < first->time; });
   return loss == losses_.end() ? first->failure : loss->declaration.failure;

@@ -50,6 +50,8 @@ class JobFailures {
   // `report_time` is not before the failure. Returns whether make_record may have changed.
   bool add_node_failure(NodeIndex origin, const wire::FailureT& failure, TimePoint report_time,
                         TimePoint now);
+  // Replaces an earlier failure of the same child job.
+  void add_child_failure(const wire::FailureT& failure, TimePoint time);
   // For a failure that has been added.
   void add_failure_age(NodeIndex origin, const wire::FailureT& failure,
                        const wire::FailureAgeT& report, TimePoint report_time);

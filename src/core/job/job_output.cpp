@@ -31,6 +31,9 @@ void JobCoordinator::resend_output(JobId job_id) {
   tree_.announcer.announce_frame(run->job.map.get_all_nodes(),
                                  make_frame(wire::ResendOutputT{.job_id = job_id}),
                                  Durability::kTransient);
+  for (const Run* child : list_children(*run)) {
+    if (is_spawned(child->job.spec)) resend_output(child->job.id);
+  }
 }
 
 void JobCoordinator::discard_output(JobId job_id) {
@@ -39,6 +42,9 @@ void JobCoordinator::discard_output(JobId job_id) {
   announce_frame(*run, make_frame(wire::DiscardOutputT{.job_id = job_id}));
   add_warning(*run, "the job was ended while its output was blocked; discarding the rest", {});
   send_warnings(*run);
+  for (const Run* child : list_children(*run)) {
+    if (is_spawned(child->job.spec)) discard_output(child->job.id);
+  }
 }
 
 }  // namespace banyan

@@ -21,6 +21,9 @@ namespace banyan {
 // RanksFailed.cause of a death whose exit is pending. That exit replaces it, and its status.
 inline constexpr const char* kUnknownExitCause = "lost its program before it finalized";
 
+// The margin is for the headers of the announcements and records that contain a spec.
+inline constexpr size_t kMaxJobSpecSize = kMaxFrameSize - (size_t{64} << 10);
+
 // The key of all its ballots; they differ in type.
 inline VoteKey get_job_vote_key(JobId job_id) { return {job_id, UINT64_MAX, UINT64_MAX}; }
 

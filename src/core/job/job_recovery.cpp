@@ -45,6 +45,7 @@ void JobCoordinator::save_record(Run& run) {
   record.warnings = std::make_unique<wire::WarningRecordT>(run.warnings.make_record());
   if (run.preparation_time) record.preparation_time_us = run.preparation_time->count();
   record.rendezvous_port = run.rendezvous_port;
+  record.family = run.family.make_record();
   record.end_signal_number = run.end_signal_number;
   record.is_end_requested = run.is_end_requested;
   record.launch_timeout_us = run.launch_timeout.count();
@@ -78,11 +79,27 @@ std::optional<JobCoordinator::RecordedRun> JobCoordinator::find_recorded_run(Job
 
 void JobCoordinator::restore_jobs() {
   // A copy, because restore_job changes the records.
-  const auto records = tree_.records.get_records();
-  for (const auto& [key, record] : records) {
-    if (const auto job_record = unpack_header<wire::JobRecordT>(record.frame)) {
-      restore_job(*job_record, tree_.mesh.get_scheduler().get_time() - record.creation_time);
+  std::map<JobId, std::pair<wire::JobRecordT, Duration>> records;
+  std::set<JobId> child_ids;
+  for (const auto& [key, record] : tree_.records.get_records()) {
+    auto job_record = unpack_header<wire::JobRecordT>(record.frame);
+    if (!job_record) continue;
+    if (const auto& family = job_record->family) {
+      child_ids.insert(family->child_ids.begin(), family->child_ids.end());
     }
+    const JobId job_id = job_record->job_id;
+    records.try_emplace(job_id, std::move(*job_record),
+                        tree_.mesh.get_scheduler().get_time() - record.creation_time);
+  }
+  // Parents precede their children, and cannot finish before them.
+  std::vector<JobId> job_ids;
+  for (const auto& [job_id, entry] : records) {
+    if (!child_ids.contains(job_id)) job_ids.push_back(job_id);
+  }
+  for (size_t index = 0; index < job_ids.size(); ++index) {
+    const auto& [record, age] = records.at(job_ids[index]);
+    restore_job(record, age);
+    if (record.family) std::ranges::copy(record.family->child_ids, std::back_inserter(job_ids));
   }
 }
 
@@ -103,10 +120,11 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
     run.failures.set_sync_point(/*id=*/0, run.creation_time + *run.preparation_time);
   }
   run.rendezvous_port = record.rendezvous_port;
+  if (record.family) run.family.restore_record(*record.family);
   if (record.is_end_requested) limit_core_dumps(run);
   const auto repeat_spec = [&] {
     wire::JobSpecT spec = job->spec;
-    spec.environment = ports_.get_environment(job->id);
+    spec.environment = ports_.get_environment(get_owner_id(*job));
     spec.host_names = encode_host_list(get_host_names(job->map.get_all_nodes()));
     announce_spec(run, spec);
   };
@@ -140,6 +158,10 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
       break;
   }
   if (run.phase != Phase::kPreparing) run.sync_points.start_series(/*error=*/std::nullopt);
+  // This root may have ended the parent before it had the child.
+  if (const Run* parent = find_parent(run); parent != nullptr && parent->phase == Phase::kEnding) {
+    end_children(parent->job.id, parent->end_signal_number);
+  }
   handle_lost_nodes(run, tree_.mesh.get_view().dead_nodes);
 }
 

@@ -124,7 +124,8 @@ bool JobRunner::refuse_if_full(const wire::JobSpecT& spec) {
   tree_.reporter.send_report(
       make_frame(wire::JobRefusedT{.job_id = spec.job_id,
                                    .max_load = static_cast<uint32_t>(runs_.size() + rank_count),
-                                   .reason = std::move(*reason)}));
+                                   .reason = std::move(*reason),
+                                   .is_spawned = is_spawned(spec)}));
   return true;
 }
 
@@ -151,7 +152,8 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
                                        .reason = error->reason,
                                        .resource_class = run.job.spec.resource_class,
                                        .shortage_kind = error->shortage->kind,
-                                       .max_rank_count = error->shortage->max_rank_count}));
+                                       .max_rank_count = error->shortage->max_rank_count,
+                                       .is_spawned = is_spawned(run.job.spec)}));
       return;
     }
     const wire::JobPreparedT vote{.rendezvous_port = host_->get_rendezvous_port(run.job.id)};

@@ -23,9 +23,26 @@ const Job* JobTable::add_job(const wire::JobSpecT& spec) {
   job.spec = spec;
   job.map = std::move(*map);
   if (self_ == kRootNode) job.spec.shared_rank_count = update_rank_counts(job.map, 1);
-  job.local_ranks = job.map.get_ranks(self_);
+  IndexSet local_ranks = job.map.get_ranks(self_);
+  if (!local_ranks.empty()) job.first_node_rank = find_free_node_ranks(local_ranks.size());
+  job.local_ranks = std::move(local_ranks);
   for (JobObserver* observer : observers_) observer->on_job_added(job);
   return &job;
+}
+
+uint32_t JobTable::find_free_node_ranks(uint32_t rank_count) const {
+  std::vector<IndexRange> ranges;
+  for (const auto& [job_id, job] : jobs_) {
+    if (job.exited_local_ranks == job.local_ranks) continue;
+    ranges.push_back({job.first_node_rank, job.first_node_rank + job.local_ranks.size()});
+  }
+  std::ranges::sort(ranges);
+  uint32_t first = 0;
+  for (const IndexRange range : ranges) {
+    if (range.first >= first + rank_count) break;
+    first = range.end;
+  }
+  return first;
 }
 
 void JobTable::finalize_local_rank(JobId job_id, Rank rank) {

@@ -3,6 +3,7 @@
 // job belongs to a finished one. A node without ranks in a job relays for it and never adds it.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -28,6 +29,8 @@ struct Job {
   wire::JobSpecT spec;
   JobMap map;
   IndexSet local_ranks;  // empty on the root
+  // Added to a local rank, it gives a number that no running rank of the node's other jobs has.
+  uint32_t first_node_rank = 0;
   // Local ranks that make no further libbanyan call: they have finalized it, exited or died.
   IndexSet ended_local_ranks;
   // The subset of ended_local_ranks whose process has terminated.
@@ -43,6 +46,20 @@ struct Job {
   IndexSet finished_lost_ranks;
   uint64_t dead_ranks_epoch = 0;  // equal epochs mean equal results of get_failed_ranks
 };
+
+// A child job that a rank has requested, and that has no launcher of its own.
+inline bool is_spawned(const wire::JobSpecT& spec) {
+  return spec.child && !spec.child->has_launcher;
+}
+
+// The run whose launcher and slots the job uses.
+inline JobId get_owner_id(const Job& job) {
+  return is_spawned(job.spec) ? job.spec.child->owner_run_id : job.id;
+}
+
+inline uint32_t get_universe_size(const Job& job) {
+  return std::max(job.spec.universe_size, job.map.get_rank_count());
+}
 
 // The Job is updated before the call, and keeps its address until on_job_removed returns.
 class JobObserver {
@@ -93,6 +110,7 @@ class JobTable {
  private:
   // Adds or, with a `sign` of -1, subtracts the ranks of `map`. Returns JobSpec.shared_rank_count.
   uint32_t update_rank_counts(const JobMap& map, int sign);
+  uint32_t find_free_node_ranks(uint32_t rank_count) const;
 
   NodeIndex self_;
   std::vector<uint32_t> rank_counts_;  // on the root: of all jobs, by node

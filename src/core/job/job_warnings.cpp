@@ -40,12 +40,16 @@ std::vector<std::string> JobWarnings::close_lines(const NodeDescriber& describe_
     closed_texts_.insert(text);
     std::string line = nodes.empty() ? text : fmt::format("{}: {}", describe_nodes(nodes), text);
     // A node repeats an unacknowledged warning for a new root.
-    if (std::ranges::count(lines_, line) != 0) continue;
-    if (lines_.size() == kMaxLineCount) lines_.pop_front();
-    lines_.push_back(line);
-    new_lines.push_back(std::move(line));
+    if (add_line(line)) new_lines.push_back(std::move(line));
   }
   return new_lines;
+}
+
+bool JobWarnings::add_line(const std::string& line) {
+  if (std::ranges::count(lines_, line) != 0) return false;
+  if (lines_.size() == kMaxLineCount) lines_.pop_front();
+  lines_.push_back(line);
+  return true;
 }
 
 std::vector<std::string> JobWarnings::get_lines() const {

@@ -25,6 +25,8 @@ class JobWarnings {
   bool add_warning(const std::string& text, const IndexSet& nodes);
   // Closes the texts that were added since the last call, and returns their lines.
   std::vector<std::string> close_lines(const NodeDescriber& describe_nodes);
+  // Adds a line that the launcher may already have. Returns false if it is known.
+  bool add_line(const std::string& line);
   // For the result: the last kMaxLineCount closed lines, then the number of omitted warnings.
   std::vector<std::string> get_lines() const;
 

@@ -7,6 +7,7 @@ namespace {
 
 std::string label_lines(const OutputSource& source, std::string_view text, bool is_continuation) {
   std::string label = std::to_string(source.rank) + ": ";
+  if (source.child_index != 0) label.insert(0, 'c' + std::to_string(source.child_index) + '.');
   if (source.member_index) label.insert(0, std::to_string(*source.member_index) + '.');
   std::string labelled;
   labelled.reserve(text.size() + label.size());
@@ -22,6 +23,7 @@ std::string label_lines(const OutputSource& source, std::string_view text, bool 
 }  // namespace
 
 void LineAssembler::add_output(const OutputSource& source, std::string_view data) {
+  if (source.child_index != 0) options_.has_single_source = false;
   if (const size_t newline = data.rfind('\n'); newline != std::string_view::npos) {
     flush_source(source, data.substr(0, newline + 1));
     data.remove_prefix(newline + 1);
@@ -29,7 +31,8 @@ void LineAssembler::add_output(const OutputSource& source, std::string_view data
   if (data.empty()) return;
   const size_t line_bytes = partial_lines_[source].append(data).size();
   buffered_bytes_ += data.size();
-  if (line_bytes > options_.max_line_bytes || buffered_bytes_ > options_.max_total_bytes) {
+  if (options_.has_single_source || line_bytes > options_.max_line_bytes ||
+      buffered_bytes_ > options_.max_total_bytes) {
     flush_source(source);
   }
 }

@@ -18,6 +18,7 @@ struct OutputSource {
   Rank rank = 0;
   OutputStream stream = kStdout;
   std::optional<uint32_t> member_index;  // in an ensemble
+  uint32_t child_index = 0;              // not 0: `rank` is one of this spawned job
 
   auto operator<=>(const OutputSource&) const = default;
 };
@@ -30,6 +31,8 @@ struct LineOptions {
   size_t max_total_bytes = size_t{256} << 20;
   // Stdout also carries stderr and shares its destination, so a message ends its incomplete line.
   bool has_merged_streams = false;
+  // The job has one rank, whose incomplete lines are written at once until a child has output.
+  bool has_single_source = false;
 };
 
 // Merges the ranks' output, which arrives split at any byte, into whole lines. Without labels it

@@ -189,11 +189,11 @@ bool RootLaunch::can_commit() const {
   for (const SlotIndex slot : get_unresponsive_slots().to_vector()) {
     if (entries_.contains(slot)) return false;
   }
-  // A resident tree keeps its spares, so it waits for them too.
-  const bool is_resident = get_options().is_resident;
-  for (SlotIndex slot = 0; slot < (is_resident ? slot_count_ : get_node_count()); ++slot) {
+  // A tree that keeps its spares waits for them too.
+  const bool keeps_spares = get_options().is_resident || get_options().keeps_spare_nodes;
+  for (SlotIndex slot = 0; slot < (keeps_spares ? slot_count_ : get_node_count()); ++slot) {
     if (!entries_.contains(slot) && !failure_causes_.contains(slot)) {
-      return !(has_enough_daemons_ && !is_resident ? replacement_timer_ : silence_timer_)
+      return !(has_enough_daemons_ && !keeps_spares ? replacement_timer_ : silence_timer_)
                   .is_pending();
     }
   }
@@ -214,7 +214,7 @@ void RootLaunch::assign_nodes() {
                                       get_host(node_slots_.back()), get_host(slot),
                                       node_slots_.size() - 1, get_failure_cause(slot)));
   }
-  if (!get_options().is_resident) return;
+  if (!get_options().is_resident && !get_options().keeps_spare_nodes) return;
   for (; spare != entries_.end(); ++spare) node_slots_.push_back(spare->first);
   for (SlotIndex slot = get_node_count(); slot < slot_count_ && callbacks_.on_warning; ++slot) {
     if (entries_.contains(slot)) continue;

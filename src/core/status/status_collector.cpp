@@ -89,6 +89,10 @@ wire::TreeStatusT StatusCollector::make_status() const {
   for (const auto& [job_id, job] : job_table_.get_jobs()) {
     auto& entry = status.jobs.emplace_back(make_job_status(job.spec, jobs_.get_phase_name(job_id)));
     entry->run_id = job_id;
+    if (is_spawned(job.spec)) {
+      entry->parent_job_id = job.spec.child->parent_run_id;
+      entry->child_index = job.spec.child->index;
+    }
     entry->nodes = job.map.get_all_nodes().to_wire();
     entry->dead_ranks = job.get_failed_ranks().to_wire();
     for (const auto& [fence_id, fence] : fences_) {

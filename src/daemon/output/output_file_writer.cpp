@@ -36,6 +36,7 @@ OutputFileWriter::OutputFileWriter(SpawnPool& spawn_pool, const wire::JobSpecT& 
                                    Callbacks callbacks)
     : spawn_pool_(spawn_pool),
       job_id_(spec.job_id),
+      child_index_(spec.child ? spec.child->index : 0),
       shared_options_{.has_labels = spec.has_labels},
       callbacks_(std::move(callbacks)) {
   if (spec.is_unbuffered) shared_options_.max_line_bytes = 0;
@@ -61,7 +62,8 @@ bool OutputFileWriter::write_output(const std::shared_ptr<const OutputFile>& fil
                                next_batch_size_ += text.size();
                              });
   }
-  const OutputSource source{job_id_, rank, stream};
+  const OutputSource source{
+      .job_id = job_id_, .rank = rank, .stream = stream, .child_index = child_index_};
   if (data.empty()) {
     target.assembler->end_source(source);
   } else {

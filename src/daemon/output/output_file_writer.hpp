@@ -50,6 +50,7 @@ class OutputFileWriter : public std::enable_shared_from_this<OutputFileWriter> {
 
   SpawnPool& spawn_pool_;
   JobId job_id_;
+  uint32_t child_index_;
   LineOptions shared_options_;
   uint64_t max_rank_file_size_ = UINT64_MAX;  // the job's RLIMIT_FSIZE
   Callbacks callbacks_;

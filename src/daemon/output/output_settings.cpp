@@ -37,6 +37,7 @@ OutputSettings::OutputSettings(const Job& job, NodeIndex node)
       stdout_{job.spec.stdout_path},
       stderr_{job.spec.stderr_path},
       suffix_(job.spec.output_suffix),
+      child_index_(job.spec.child ? job.spec.child->index : 0),
       appended_paths_(job.spec.appended_paths),
       max_retry_count_(job.spec.max_retry_count),
       keeps_inodes_(job.spec.keeps_output_inodes),
@@ -85,10 +86,16 @@ OutputFile OutputSettings::create_file(const std::string& pattern, Rank rank) co
     if (letter == '%') return "%";
     return std::nullopt;
   });
-  if (std::error_code error; !suffix_.empty() && !std::filesystem::is_character_file(path, error)) {
-    path += suffix_;
+  // A spawned job appends to the files that its owner's ranks share, and has its own rank files.
+  const bool is_owners_file = child_index_ != 0 && !has_rank_placeholder(pattern);
+  const std::string suffix = child_index_ == 0 || is_owners_file
+                                 ? suffix_
+                                 : fmt::format("{}.child{}", suffix_, child_index_);
+  if (std::error_code error; !suffix.empty() && !std::filesystem::is_character_file(path, error)) {
+    path += suffix;
   }
-  const bool keeps_content = suffix_.empty() && std::ranges::count(appended_paths_, pattern) > 0;
+  const bool keeps_content =
+      is_owners_file || (suffix.empty() && std::ranges::count(appended_paths_, pattern) > 0);
   const std::string description = fmt::format("cannot create the output file '{}'", pattern);
   if (const auto protected_file = os::describe_protected_file(path)) {
     throw std::runtime_error(
@@ -102,8 +109,7 @@ OutputFile OutputSettings::create_file(const std::string& pattern, Rank rank) co
   if (keeps_content) old_content = OldContent::kKeep;
   OutputFile file{.path = std::move(path), .file_mode_mask = file_mode_mask_};
   const bool has_existed = file.open_file(old_content, is_cancelled_, description);
-  if (file.inode_id && suffix_.empty() && !keeps_content &&
-      (has_existed || max_retry_count_ != 0)) {
+  if (file.inode_id && suffix.empty() && !keeps_content && (has_existed || max_retry_count_ != 0)) {
     remove_retry_files(file.path, max_retry_count_, is_cancelled_);
   }
   return file;

@@ -66,6 +66,7 @@ class OutputSettings {
   Destination stdout_;
   Destination stderr_;
   std::string suffix_;
+  uint32_t child_index_;  // 0 unless the job is spawned
   std::vector<std::string> appended_paths_;
   uint32_t max_retry_count_;
   bool keeps_inodes_;

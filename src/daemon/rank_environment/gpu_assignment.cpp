@@ -43,7 +43,8 @@ uint32_t count_fitting_ranks(std::span<const GpuDemand> demands,
 
 GpuAssignment::GpuAssignment(const Job& job, std::span<const std::string> job_environment)
     : job_id_(job.id),
-      parent_job_id_(job.spec.parent_job_id),
+      // The root places a spawned job on other nodes if its parent holds the GPUs.
+      parent_job_id_(is_spawned(job.spec) ? 0 : job.spec.parent_job_id),
       is_in_slurm_job_(!job.spec.slurm_job_id.empty()) {
   for (const auto& program : job.spec.programs) {
     if (!program->gpu_binding) continue;
@@ -78,10 +79,12 @@ void GpuAssignment::assign_gpus(std::span<const std::vector<uint32_t>> cpu_masks
     }
     if (program.candidates.empty()) continue;
     const std::vector<IndexSet> entries = unpack_listed_indexes(program.binding.listed_gpus);
-    bound.gpu_indexes =
-        entries.empty()
-            ? reserve_shared_gpus(program)
-            : find_listed_gpus(entries[bound.local_rank % entries.size()], program.lists.front());
+    if (entries.empty()) {
+      reserve_shared_gpus(program, bound);
+    } else {
+      bound.gpu_indexes =
+          find_listed_gpus(entries[bound.local_rank % entries.size()], program.lists.front());
+    }
   }
 }
 
@@ -113,12 +116,12 @@ void GpuAssignment::reserve_exclusive_gpus(std::span<const std::vector<uint32_t>
     for (const uint32_t number : cpu_masks[bound.local_rank]) demands.back().cpus.insert(number);
   }
   auto selections = select_gpus(demands, [this](const std::string& key) {
-    return reserve_name(get_reservation_name(key, "0")) &&
-           reserve_name(get_reservation_name(key, get_job_marker(job_id_)));
+    return reserve_gpu(key, "0") && reserve_gpu(key, get_job_marker(job_id_));
   });
   auto selection = selections.begin();
   for (auto& [rank, bound] : ranks_) {
     bound.gpu_indexes = std::move(*selection++);
+    bound.reserved_count = bound.gpu_indexes.size();
     if (bound.gpu_indexes.size() == demands.front().gpu_count) continue;
     reservations_.clear();
     report_shortage(demands);
@@ -166,18 +169,19 @@ void GpuAssignment::report_shortage(std::span<const GpuDemand> demands) const {
       prefix + "other jobs hold them");
 }
 
-std::vector<size_t> GpuAssignment::reserve_shared_gpus(const Program& program) {
+void GpuAssignment::reserve_shared_gpus(const Program& program, BoundRank& rank) {
   const wire::GpuBindingT& binding = program.binding;
   const size_t gpu_count = program.candidates.size();
-  std::vector<size_t> indexes;
+  std::vector<size_t>& indexes = rank.gpu_indexes;
   for (size_t index = 0; index < gpu_count && indexes.size() < binding.gpus_per_rank; ++index) {
     for (uint32_t use = 0; use < binding.ranks_per_gpu; ++use) {
-      if (reserve_name(get_reservation_name(program.candidates[index].key, std::to_string(use)))) {
+      if (reserve_gpu(program.candidates[index].key, std::to_string(use))) {
         indexes.push_back(index);
         break;
       }
     }
   }
+  rank.reserved_count = indexes.size();
   if (indexes.size() < binding.gpus_per_rank) {
     warning_ = "ranks share GPUs, or have fewer than their binding requests: too few are free";
   }
@@ -185,7 +189,20 @@ std::vector<size_t> GpuAssignment::reserve_shared_gpus(const Program& program) {
     const size_t index = shared_use_count_++ % gpu_count;
     if (std::ranges::count(indexes, index) == 0) indexes.push_back(index);
   }
-  return indexes;
+}
+
+void GpuAssignment::release_rank_gpus(Rank rank) {
+  const auto entry = ranks_.find(rank);
+  if (entry == ranks_.end()) return;
+  BoundRank& bound = entry->second;
+  const Program& program = programs_[bound.program_index];
+  for (const size_t index :
+       std::span(bound.gpu_indexes).first(std::exchange(bound.reserved_count, 0))) {
+    const auto [first, end] = reservations_.equal_range(program.candidates[index].key);
+    // Each rank that shares the GPU has one of its reservations.
+    reservations_.erase(first,
+                        program.binding.is_exclusive || first == end ? end : std::next(first));
+  }
 }
 
 std::string GpuAssignment::get_reservation_name(const std::string& key,
@@ -194,9 +211,9 @@ std::string GpuAssignment::get_reservation_name(const std::string& key,
   return fmt::format("banyan/gpu/{:x}", XXH64(text.data(), text.size(), 0));
 }
 
-bool GpuAssignment::reserve_name(const std::string& name) {
-  auto reservation = Reservation::acquire(name);
-  if (reservation) reservations_.push_back(std::move(*reservation));
+bool GpuAssignment::reserve_gpu(const std::string& key, std::string_view use) {
+  auto reservation = Reservation::acquire(get_reservation_name(key, use));
+  if (reservation) reservations_.emplace(key, std::move(*reservation));
   return reservation.has_value();
 }
 

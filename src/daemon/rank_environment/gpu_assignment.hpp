@@ -25,6 +25,8 @@ class GpuAssignment {
   // The indexes of its own GPUs in the lists that `rank` gets; empty if it is not bound.
   IndexSet get_own_devices(Rank rank) const;
   void release_gpus() { reservations_.clear(); }
+  // May be repeated.
+  void release_rank_gpus(Rank rank);
 
  private:
   struct Program {
@@ -36,15 +38,16 @@ class GpuAssignment {
     size_t program_index = 0;
     uint32_t local_rank = 0;
     std::vector<size_t> gpu_indexes;  // in its program's lists
+    size_t reserved_count = 0;        // the first so many of those have a reservation
   };
 
   void find_candidates(Program& program, bool has_bound_cpus) const;
   void reserve_exclusive_gpus(std::span<const std::vector<uint32_t>> cpu_masks);
   [[noreturn]] void report_shortage(std::span<const GpuDemand> demands) const;
-  std::vector<size_t> reserve_shared_gpus(const Program& program);
+  void reserve_shared_gpus(const Program& program, BoundRank& rank);
   // `use` is the index of a rank that shares the GPU, or marks the holder's job.
   std::string get_reservation_name(const std::string& key, std::string_view use) const;
-  bool reserve_name(const std::string& name);
+  bool reserve_gpu(const std::string& key, std::string_view use);
   // The ranks whose GPUs `rank` sees.
   std::vector<const BoundRank*> list_visible_ranks(const BoundRank& rank) const;
 
@@ -54,7 +57,7 @@ class GpuAssignment {
   std::string scope_;  // identifies the numbering of the GPUs
   std::vector<Program> programs_;
   std::map<Rank, BoundRank> ranks_;
-  std::vector<Reservation> reservations_;
+  std::multimap<std::string, Reservation> reservations_;  // by GpuCandidate::key
   size_t shared_use_count_ = 0;  // of GPUs that ranks have got without a reservation
   std::string warning_;
 };

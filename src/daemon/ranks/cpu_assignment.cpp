@@ -208,6 +208,8 @@ std::optional<CpuAssignment> assign_cpus(std::vector<HardwareThread> topology,
                                               binding.unit == wire::CpuUnit::FirstThreadOfCore));
     std::ranges::copy(make_mask(topology, units, unit_level, false),
                       std::back_inserter(assignment.reserved_cpus));
+    assignment.reserving_ranks.resize(assignment.reserved_cpus.size(),
+                                      assignment.rank_masks.size() - 1);
   }
   return assignment;
 }

@@ -23,6 +23,7 @@ using CpuList = std::vector<uint32_t>;
 struct CpuAssignment {
   std::vector<CpuList> rank_masks;
   CpuList reserved_cpus;  // a subset of the masks if ranks are bound to more than cores
+  std::vector<uint32_t> reserving_ranks;  // of each of those; empty for listed CPUs
 };
 
 IndexSet get_cpu_numbers(const std::vector<HardwareThread>& topology);

@@ -46,10 +46,11 @@ std::optional<CpuReservation> reserve_cpus(const wire::BindingT& binding,
   }
   if (!assignment) return std::nullopt;
   CpuReservation reservation{.rank_masks = std::move(assignment->rank_masks)};
-  for (const uint32_t cpu_number : assignment->reserved_cpus) {
-    auto cpu = Reservation::acquire(get_reservation_name(cpu_number));
+  assignment->reserving_ranks.resize(assignment->reserved_cpus.size(), UINT32_MAX);
+  for (size_t index = 0; index < assignment->reserved_cpus.size(); ++index) {
+    auto cpu = Reservation::acquire(get_reservation_name(assignment->reserved_cpus[index]));
     if (!cpu) return std::nullopt;
-    reservation.cpus.push_back(std::move(*cpu));
+    reservation.cpus.emplace(assignment->reserving_ranks[index], std::move(*cpu));
   }
   return reservation;
 }

@@ -1,6 +1,7 @@
 // Keeps the bound ranks of all daemons on a machine on disjoint CPUs.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 
@@ -12,7 +13,7 @@ namespace banyan {
 
 struct CpuReservation {
   std::vector<CpuList> rank_masks;
-  std::vector<Reservation> cpus;
+  std::multimap<uint32_t, Reservation> cpus;  // by local rank; UINT32_MAX: those of all ranks
 };
 
 // Runs banyan-hwloc and blocks. Returns nullopt if too few CPUs are free. Throws

@@ -117,6 +117,16 @@ void JobProcesses::remove_job() {
   }
 }
 
+void JobProcesses::release_cpus_of_exited_ranks(JobId owner_id) {
+  if (job_ == nullptr || get_owner_id(*job_) != owner_id) return;
+  for (uint32_t local_rank = 0; local_rank < ranks_.size(); ++local_rank) {
+    const Rank rank = ranks_[local_rank].rank;
+    if (job_->exited_local_ranks.contains(rank) || job_->dead_local_ranks.contains(rank)) {
+      spawner_->release_rank_cpus(rank, local_rank);
+    }
+  }
+}
+
 void JobProcesses::discard_file_output() {
   if (file_writer_) file_writer_->discard_output();
 }

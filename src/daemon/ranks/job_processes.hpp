@@ -70,6 +70,8 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void set_session_pid(Rank rank, RankInterface interface, pid_t pid);
   bool has_terminating_rank(const IndexSet& ranks) const;
   void remove_job();
+  // Passes their CPUs and GPUs to a spawned job, if this job has the same owner.
+  void release_cpus_of_exited_ranks(JobId owner_id);
   void discard_file_output();
   bool has_unwritten_files() const { return file_writer_ && state_ != State::kDrained; }
   // With only the process ids, and the states of ranks that have no process.

@@ -26,6 +26,9 @@ class RankSettings {
   void release_cpus() {
     if (cpu_reservation_) cpu_reservation_->cpus.clear();
   }
+  void release_rank_cpus(uint32_t local_rank) {
+    if (cpu_reservation_) cpu_reservation_->cpus.erase(local_rank);
+  }
 
  private:
   void select_limits(const std::vector<wire::ResourceLimit>& soft_limits);

@@ -58,6 +58,11 @@ class RankSpawner {
     settings_.release_cpus();
     gpus_.release_gpus();
   }
+  // The same for one rank that has exited. May be repeated.
+  void release_rank_cpus(Rank rank, uint32_t local_rank) {
+    settings_.release_rank_cpus(local_rank);
+    gpus_.release_rank_gpus(rank);
+  }
   void cancel_truncation() { output_.cancel_truncation(); }
   // Kills the running task prologs, and fails the spawns that need one.
   void cancel_task_prologs() { prolog_stop_source_.request_stop(); }

@@ -239,6 +239,9 @@ class RootProcess {
     for (size_t index = 0; index < spec.slot_counts.size(); ++index) {
       host_slot_counts_[spec.hosts.at(index)] = spec.slot_counts[index];
     }
+    for (size_t index = 0; index < spec.child_slot_counts.size(); ++index) {
+      host_child_slot_counts_[spec.hosts.at(index)] = spec.child_slot_counts[index];
+    }
     if (!is_resident_) {
       queue_.open_submission(
           {.submission_id = kColdSubmissionId, .launch_timeout_ms = spec.launch_timeout_ms});
@@ -359,13 +362,14 @@ class RootProcess {
     launcher_->expect_results(job_count_);
     launcher_->send_frame(make_frame(wire::PhaseEndedT{.phase = wire::Phase::TreeCommitted}));
     queue_.start_cold_tree(*root_, std::bind_front(&Bootstrap::translate_map, &*process_.bootstrap),
-                           list_slot_counts());
+                           list_slot_counts(host_slot_counts_),
+                           list_slot_counts(host_child_slot_counts_));
   }
 
   // Indexed by node.
-  std::vector<uint32_t> list_slot_counts() {
+  std::vector<uint32_t> list_slot_counts(std::map<std::string, uint32_t>& host_counts) const {
     std::vector<uint32_t> counts;
-    for (const std::string& host : get_host_names()) counts.push_back(host_slot_counts_[host]);
+    for (const std::string& host : get_host_names()) counts.push_back(host_counts[host]);
     return counts;
   }
 
@@ -378,7 +382,7 @@ class RootProcess {
                                        .last_port = tree_options_.last_port,
                                        .queue_id = queue_owner_.queue_id,
                                        .queue_generation = queue_owner_.generation};
-    description.slot_counts = list_slot_counts();
+    description.slot_counts = list_slot_counts(host_slot_counts_);
     description.spare_node_count = tree_options_.spare_node_count;
     description.regular_node_count = regular_node_count_;
     ClientService::save_description(*root_, description);
@@ -538,6 +542,7 @@ class RootProcess {
   bool is_resident_ = false;
   bool has_event_log_ = false;
   std::map<std::string, uint32_t> host_slot_counts_;
+  std::map<std::string, uint32_t> host_child_slot_counts_;
   wire::TreeOptionsT tree_options_;
   QueueOwner queue_owner_;  // likewise
   Bytes resumed_records_;

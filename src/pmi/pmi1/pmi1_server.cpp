@@ -14,6 +14,7 @@
 #include "pmi/pmi1/pmi1_key_space.hpp"
 #include "pmi/pmi1/pmi1_session.hpp"
 #include "pmi/pmi1/rank_socket.hpp"
+#include "pmi/spawn_info.hpp"
 #include "pmi/topology_files.hpp"
 
 namespace banyan::pmi {
@@ -35,6 +36,15 @@ bool has_variable(const wire::JobSpecT& spec, std::string_view name) {
          });
 }
 
+std::optional<std::string_view> find_initial_value(const wire::JobSpecT& spec,
+                                                   std::string_view key) {
+  if (!spec.child) return std::nullopt;
+  for (const auto& pair : spec.child->initial_values) {
+    if (pair->key == key) return pair->value;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 class Pmi1Server::Connection final : public std::enable_shared_from_this<Connection>,
@@ -45,7 +55,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
         context_(server.context_),
         rank_(rank),
         socket_(context_.get_io_context(), socket.release()),
-        session_(*this, context_.get_job_name(), context_.get_job().map.get_rank_count()) {}
+        session_(*this, context_.get_job_name(), get_universe_size(context_.get_job())) {}
 
   void wait_for_requests() {
     if (is_at_end_) return;
@@ -138,7 +148,8 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
     if (key == pmi1::kStoreAccessKey && !server_.key_space_->has_misleading_keys()) {
       return server_.store_inode_;
     }
-    return server_.key_space_->find_value(key);
+    if (const auto value = server_.key_space_->find_value(key)) return value;
+    return find_initial_value(context_.get_job().spec, key);
   }
 
   void start_barrier() override {
@@ -147,13 +158,29 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
     });
   }
 
+  void start_spawn(SpawnParser parser) override {
+    wire::SpawnRequestT request = parser.take_request();
+    request.rank = rank_;
+    for (size_t index = 0; index < request.programs.size(); ++index) {
+      apply_spawn_info(context_.get_job(), parser.get_infos()[index], index, request);
+    }
+    for (const auto& pair : request.initial_values) {
+      if (pair->key.size() < pmi1::kKeyCapacity && pair->value.size() < pmi1::kValueCapacity)
+        continue;
+      request.error = "a preput pair exceeds keylen_max or vallen_max";
+    }
+    context_.spawn_job(std::move(request),
+                       [weak_self = weak_from_this()](const wire::SpawnResultT& result) {
+                         const auto self = weak_self.lock();
+                         if (self) self->session_.complete_spawn(result.error.empty());
+                       });
+  }
+
   // MPI_Abort of MPICH 5 returns to the program, which must not run until the job's end reaches it.
   void abort_rank(int exit_code, std::string_view message) override {
     stop_job_process(sender_pid_, context_.get_job_name());
     context_.abort_rank(rank_, exit_code, message);
   }
-
-  void reject_call(std::string_view call_name) override { context_.reject_call(rank_, call_name); }
 
   void report_protocol_error(std::string_view description) override {
     context_.abort_job(EXIT_FAILURE,
@@ -182,6 +209,7 @@ Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed, uint32_t mac
       reader_scheduler_(
           context.get_scheduler(), *this,
           get_max_active_reader_count(context.get_job().local_ranks.size(), machine_node_count)) {
+  if (is_spawned(context.get_job().spec)) job_variables_.emplace_back("PMI_SPAWNED=1");
   // MPICH 5 aborts if it finds the variables of both protocols and is not told which to use.
   context.add_default_variable("MPIR_CVAR_PMI_VERSION", "1");
   // Intel MPI uses PMI_FD if it cannot open the library. I_MPI_PMI selects another interface.

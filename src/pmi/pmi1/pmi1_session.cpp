@@ -20,8 +20,10 @@ int parse_integer_field(const Pmi1Request& request, std::string_view name, int d
 void Pmi1Session::handle_input(std::string_view input) {
   while (!input.empty() && state_ != State::kEnded) {
     const std::string_view part = input.substr(0, input.find('\n'));
-    if (partial_line_.size() + part.size() > 2 * value_capacity_) {
-      fail_session(fmt::format("a request is longer than {} bytes", 2 * value_capacity_));
+    const size_t max_size = spawn_parser_ ? kMaxPmi1SpawnSize : 2 * value_capacity_;
+    const size_t earlier_size = spawn_parser_ ? spawn_parser_->get_size() : 0;
+    if (earlier_size + partial_line_.size() + part.size() > max_size) {
+      fail_session(fmt::format("a request is longer than {} bytes", max_size));
       return;
     }
     if (part.size() == input.size()) {
@@ -39,6 +41,10 @@ void Pmi1Session::handle_input(std::string_view input) {
 }
 
 void Pmi1Session::handle_line(std::string_view line) {
+  if (spawn_parser_) {
+    handle_spawn_line(line);
+    return;
+  }
   const Pmi1Request request(line);
   const auto command = request.find_field("cmd");
   if (command == "abort") {
@@ -52,10 +58,32 @@ void Pmi1Session::handle_line(std::string_view line) {
   } else if (command) {
     handle_command(*command, request);
   } else if (request.find_field("mcmd") == "spawn") {
-    state_ = State::kEnded;
-    host_.reject_call("MPI_Comm_spawn");
+    spawn_parser_.emplace();
   } else {
     fail_session("a request has no cmd field");
+  }
+}
+
+void Pmi1Session::handle_spawn_line(std::string_view line) {
+  try {
+    if (!spawn_parser_ || !spawn_parser_->add_line(line)) return;
+  } catch (const std::invalid_argument& error) {
+    fail_session(error.what());
+    return;
+  }
+  SpawnParser parser = std::move(*spawn_parser_);
+  spawn_parser_.reset();
+  state_ = State::kWaiting;
+  host_.start_spawn(std::move(parser));
+}
+
+void Pmi1Session::complete_spawn(bool has_succeeded) {
+  if (state_ != State::kWaiting) return;
+  state_ = State::kIdle;
+  if (has_succeeded) {
+    host_.send_response("cmd=spawn_result rc=0\n");
+  } else {
+    send_error("spawn_result", "see_the_launcher_stderr");
   }
 }
 
@@ -74,7 +102,7 @@ void Pmi1Session::handle_command(std::string_view command, const Pmi1Request& re
   } else if (command == "get_appnum") {
     host_.send_response(fmt::format("cmd=appnum rc=0 appnum={}\n", host_.get_application_number()));
   } else if (command == "get_universe_size") {
-    host_.send_response(fmt::format("cmd=universe_size rc=0 size={}\n", rank_count_));
+    host_.send_response(fmt::format("cmd=universe_size rc=0 size={}\n", universe_size_));
   } else if (command == "get_my_kvsname") {
     host_.send_response(fmt::format("cmd=my_kvsname rc=0 kvsname={}\n", kvs_name_));
   } else if (command == "finalize") {

@@ -72,9 +72,30 @@ TEST_F(Pmi1SessionTest, AnswersADeferredGetWhenItCompletes) {
   EXPECT_THAT(host.responses, ElementsAre("cmd=get_result rc=0 value=fetched\n"));
 }
 
-TEST_F(Pmi1SessionTest, RejectsASpawnOnce) {
-  EXPECT_EQ(send_request("mcmd=spawn\ntotspawns=1\nspawnssofar=1\narg1= cmd=abort\nendcmd"), "");
-  EXPECT_THAT(host.failures, ElementsAre("MPI_Comm_spawn"));
+TEST_F(Pmi1SessionTest, AnswersASpawnOnceAfterItsLastBlock) {
+  EXPECT_EQ(send_request("mcmd=spawn\nnprocs=2\nexecname=/a b\ntotspawns=2\nspawnssofar=1\n"
+                         "arg1= cmd=abort\narg2=\nargcnt=2\npreput_num=1\npreput_key_0=port\n"
+                         "preput_val_0=x=1 y\ninfo_num=0\nendcmd"),
+            "");
+  EXPECT_THAT(host.spawns, testing::IsEmpty());
+  EXPECT_EQ(send_request("mcmd=spawn\nnprocs=1\nexecname=c\ntotspawns=2\nspawnssofar=2\n"
+                         "info_num=1\ninfo_key_0=wdir\ninfo_val_0=/d\nendcmd"),
+            "");
+  ASSERT_EQ(host.spawns.size(), 1);
+  EXPECT_EQ(host.spawns[0].get_infos().at(1).at("wdir"), "/d");
+  const wire::SpawnRequestT request = host.spawns[0].take_request();
+  ASSERT_EQ(request.programs.size(), 2);
+  EXPECT_EQ(request.programs[0]->rank_count, 2);
+  EXPECT_THAT(request.programs[0]->arguments, ElementsAre("/a b", " cmd=abort", ""));
+  EXPECT_THAT(request.programs[1]->arguments, ElementsAre("c"));
+  EXPECT_EQ(request.initial_values.at(0)->value, "x=1 y");
+  session.complete_spawn(/*has_succeeded=*/true);
+  EXPECT_THAT(host.responses, ElementsAre("cmd=spawn_result rc=0\n"));
+}
+
+TEST_F(Pmi1SessionTest, FailsOnASpawnThatLacksAnArgument) {
+  EXPECT_EQ(send_request("mcmd=spawn\nnprocs=1\nexecname=a\nargcnt=4000000000\nendcmd"), "");
+  EXPECT_THAT(host.failures, ElementsAre("a spawn request lacks arg1"));
 }
 
 TEST_F(Pmi1SessionTest, ReportsAFailedBarrier) {

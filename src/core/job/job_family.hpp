@@ -1,0 +1,52 @@
+// What the root keeps about a run's parent and children (job_children.cpp).
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/base/index_set.hpp"
+#include "core/base/types.hpp"
+#include "wire/child_job_generated.h"
+#include "wire/job_record_generated.h"
+
+namespace banyan {
+
+struct JobFamily {
+  // Returns nullptr if the run has neither a parent nor a request.
+  std::unique_ptr<wire::FamilyRecordT> make_record() const {
+    if (child_ids.empty() && handled_requests.empty() && !is_claimed && !is_withdrawn) {
+      return nullptr;
+    }
+    auto record = std::make_unique<wire::FamilyRecordT>();
+    record->child_ids.assign(child_ids.begin(), child_ids.end());
+    for (const auto& [node, ids] : handled_requests) {
+      record->handled_requests.push_back(std::make_unique<wire::HandledRequestsT>(
+          wire::HandledRequestsT{.node = node, .request_ids = ids.to_wire()}));
+    }
+    record->has_surviving_child = has_surviving_child;
+    record->is_claimed = is_claimed;
+    record->is_withdrawn = is_withdrawn;
+    return record;
+  }
+
+  void restore_record(const wire::FamilyRecordT& record) {
+    child_ids.insert(record.child_ids.begin(), record.child_ids.end());
+    for (const auto& entry : record.handled_requests) {
+      handled_requests[entry->node] = IndexSet::from_wire(entry->request_ids);
+    }
+    has_surviving_child = record.has_surviving_child;
+    is_claimed = record.is_claimed;
+    is_withdrawn = record.is_withdrawn;
+  }
+
+  // As a parent.
+  std::set<JobId> child_ids;                       // unfinished
+  std::map<NodeIndex, IndexSet> handled_requests;  // SpawnRequest.request_id, by origin
+  bool has_surviving_child = false;                // a finished one, for FailurePolicy::Tolerate
+  // As a child.
+  bool is_claimed = false;                       // the requesting rank has got the SpawnResult
+  bool is_withdrawn = false;                     // the root has ended it before it had a failure
+  std::vector<wire::NodeRankLimit> rank_limits;  // as in SpawnResult; not recorded
+};
+
+}  // namespace banyan

@@ -1,0 +1,47 @@
+"""MPI_Comm_spawn of the libraries that use PMI-1."""
+
+import psutil
+import pytest
+from harness.mpi import ALL_COMPILERS, compile_program
+
+TIMEOUT_S = 60
+# Debian's MPICH uses UCX, with which it has no dynamic processes.
+LIBRARIES = sorted(ALL_COMPILERS.keys() & {"mpich5", "intel"})
+TWO_NODES = ("--local-nodes=2", "--ppn=3", "--universe-size=6")
+
+
+@pytest.fixture(scope="session", params=LIBRARIES)
+def program(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("spawn")
+    return compile_program(ALL_COMPILERS[request.param], "spawn.c", directory)
+
+
+def test_spawn_multiple_connects_all_ranks(mpi, program):
+    result = mpi.run_job(*TWO_NODES, "-n", 2, program, "multiple")
+    assert result.assert_success().get_sorted_lines() == [
+        "child rank=0 application=0 argument=a b=c has_own_directory=0",
+        "child rank=1 application=1 argument=second has_own_directory=1",
+        "child rank=2 application=1 argument=second has_own_directory=1",
+        *2 * ["parent sum=6 universe=6"],
+    ]
+    assert mpi.list_files() == []
+
+
+def test_child_spawns_grandchildren(mpi, program):
+    result = mpi.run_job(*TWO_NODES, "-n", 1, program, "nested", 2)
+    assert result.assert_success().get_sorted_lines() == ["child sum=6", "child sum=6", "sum=3"]
+
+
+def test_failed_spawn_returns_an_error_on_all_ranks(mpi, program):
+    result = mpi.run_job(*TWO_NODES, "-n", 2, program, "refused", 5)
+    assert result.assert_success().stdout == 2 * "sums=-1,-1,1\n"
+    assert result.stderr.count("rank 0 cannot spawn") == 2
+
+
+def test_node_loss_during_a_spawn_ends_both_jobs(mpi, program):
+    job = mpi.start_job("--local-nodes=2", "--ppn=2", "-n", 1, program, "stall", 3)
+    job.wait_for_output("stalled", count=3, timeout_s=TIMEOUT_S)
+    daemon_pids = job.read_stdout().split()[1::2]
+    psutil.Process(int(max(daemon_pids, key=daemon_pids.count))).kill()
+    result = job.wait_for_exit().assert_failure(125, "child job 1", "lost", "ranks 1-2")
+    assert "sum" not in result.stdout

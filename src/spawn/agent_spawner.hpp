@@ -16,9 +16,7 @@ class AgentSpawner final : public Spawner, private LinkHandler {
  public:
   // own_host is the host of the caller's ticket, or nullopt on the root.
   AgentSpawner(asio::io_context& context, std::optional<std::string> own_host)
-      : context_(context),
-        own_host_(std::move(own_host)),
-        local_spawner_(context, /*shares_session=*/true) {}
+      : context_(context), own_host_(std::move(own_host)), local_spawner_(context) {}
 
   void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) override;
   void cancel_spawns() override;

@@ -75,8 +75,7 @@ std::unique_ptr<Spawner> create_method_spawner(asio::io_context& context, Schedu
                                                os::FileDescriptor starter_socket) {
   switch (method) {
     case wire::SpawnMethod::Local:
-      return std::make_unique<spawn::LocalSpawner>(context,
-                                                   /*shares_session=*/own_host.has_value());
+      return std::make_unique<spawn::LocalSpawner>(context);
     case wire::SpawnMethod::Ssh:
       return std::make_unique<spawn::SshSpawner>(context, scheduler, std::move(own_host));
     case wire::SpawnMethod::Slurm:

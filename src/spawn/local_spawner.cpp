@@ -8,9 +8,8 @@ void LocalSpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_fa
   start_daemon(ticket.options->daemon_path, ticket, std::move(on_failure));
 }
 
-void LocalSpawner::start_daemon(const std::string& executable, wire::TicketT ticket,
+void LocalSpawner::start_daemon(const std::string& executable, const wire::TicketT& ticket,
                                 FailureHandler on_failure) {
-  ticket.shares_session = shares_session_;
   starters_.try_emplace(
       ticket.slot, context_, make_daemon_command(executable), ticket,
       [this, slot = ticket.slot, on_failure = std::move(on_failure)](const std::string& failure) {

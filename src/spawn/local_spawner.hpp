@@ -10,17 +10,15 @@ namespace banyan::spawn {
 // Starts daemons on this machine, whatever their host names.
 class LocalSpawner final : public Spawner {
  public:
-  // A daemon passes `shares_session`, as in os::Watchdog::Options.
-  explicit LocalSpawner(asio::io_context& context, bool shares_session = false)
-      : context_(context), shares_session_(shares_session) {}
+  explicit LocalSpawner(asio::io_context& context) : context_(context) {}
 
   void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) override;
-  void start_daemon(const std::string& executable, wire::TicketT ticket, FailureHandler on_failure);
+  void start_daemon(const std::string& executable, const wire::TicketT& ticket,
+                    FailureHandler on_failure);
   void cancel_spawns() override { starters_.clear(); }
 
  private:
   asio::io_context& context_;
-  bool shares_session_;
   std::map<SlotIndex, Starter> starters_;
 };
 

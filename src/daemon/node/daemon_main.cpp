@@ -45,8 +45,7 @@ os::Watchdog::Options make_watchdog_options(const wire::TicketT& ticket) {
       method == wire::SpawnMethod::Local || method == wire::SpawnMethod::Ssh ||
       (method == wire::SpawnMethod::Agent && ticket.options->nodes_per_host > 1);
   return {.may_descend_from_daemon = do_parents_execute_starters && !ticket.is_parent_root,
-          .may_execute_starters = do_parents_execute_starters && !ticket.is_leaf,
-          .shares_session = ticket.shares_session};
+          .may_execute_starters = do_parents_execute_starters && !ticket.is_leaf};
 }
 
 std::optional<std::string> find_descriptor_shortage(size_t job_count, size_t rank_count) {

@@ -82,20 +82,13 @@ FileDescriptor open_own_pidfd() {
   return pidfd;
 }
 
-// If a fork is needed, returns in a child once the caller has exited. The watchdog is thus
-// reparented before the daemon exists. If that happened only at the starter's exit, the node that
-// spawned the starter could already be armed, adopt this watchdog, and later kill it as a
-// descendant. A group in a shared session is thus also orphaned from its start: the kernel sends
-// SIGHUP to one that becomes orphaned while a member is stopped.
-void detach_from_starter(const Watchdog::Options& options) {
-  const bool needs_fork = options.may_descend_from_daemon || options.shares_session;
+// With `needs_fork`, returns in a child once the caller has exited. The watchdog is thus reparented
+// before the daemon exists. If that happened only at the starter's exit, the node that spawned the
+// starter could already be armed, adopt this watchdog, and later kill it as a descendant.
+void detach_from_starter(bool needs_fork) {
   const auto intermediate = needs_fork ? open_own_pidfd() : FileDescriptor();
   if (needs_fork && check_result(::fork(), "fork") != 0) ::_exit(EXIT_SUCCESS);
-  if (options.shares_session) {
-    check_result(::setpgid(0, 0), "setpgid");
-  } else {
-    check_result(::setsid(), "setsid");
-  }
+  check_result(::setsid(), "setsid");
   redirect_standard_streams();
   if (needs_fork) wait_until_readable(intermediate.get(), std::chrono::milliseconds(INT_MAX));
 }
@@ -262,7 +255,7 @@ Watchdog Watchdog::start(Options options) {
   }
   starter_end.reset();
   try {
-    detach_from_starter(options);
+    detach_from_starter(options.may_descend_from_daemon);
     return fork_daemon(daemon_end, /*is_armed=*/!options.may_execute_starters);
   } catch (const std::system_error& error) {
     exit_with_start_error(daemon_end.get(), error);

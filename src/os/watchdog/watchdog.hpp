@@ -1,11 +1,11 @@
 // The processes of one node:
 //
 //   starter     what the spawner executed. Waits for release_starter, then exits, which ends ssh.
-//   watchdog    leads a new session or process group, and outlives the starter. When the daemon
-//    |          exits, the lease expires, or on SIGTERM, SIGINT or SIGHUP, it kills all descendants
-//    |          and exits. Inside a Slurm job it ignores these signals. If it was suspended itself,
-//    |          or the daemon has waited for a CPU, it stops the ranks at the expiry, and continues
-//    |          them if the lease is renewed in time.
+//   watchdog    leads a new session and outlives the starter. When the daemon exits, the
+//    |          lease expires, or on SIGTERM, SIGINT or SIGHUP, it kills all descendants and exits.
+//    |          Inside a Slurm job it ignores these signals. If it was suspended itself, or the
+//    |          daemon has waited for a CPU, it stops the ranks at the expiry, and continues them
+//    if |          the lease is renewed in time.
 //    `- daemon  kills its descendants on its own way out too, in case the watchdog is dead.
 //
 // The watchdog's and the daemon's stdin, stdout and stderr are /dev/null. If one of the two is
@@ -41,9 +41,6 @@ class Watchdog {
     // The daemon may execute the starters of other nodes. Makes `become_subreapers` wait for the
     // watchdog.
     bool may_execute_starters = true;
-    // The watchdog leads only a process group, in the starter's session, which must have no
-    // terminal. A session is an autogroup of the scheduler, and nice values apply only within one.
-    bool shares_session = false;
   };
 
   // Forks the watchdog and the daemon, and returns only in the daemon. The caller must have one

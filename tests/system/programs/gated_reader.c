@@ -15,9 +15,15 @@
 /* A prime that divides no rank count of a test, so that the owners are distinct. */
 enum { kOwnerStride = 37 };
 
+/* Incompressible bytes from xorshift64. `value` has space for `size` rounded up to 8 bytes. */
 static void fill_value(unsigned char* value, size_t size, banyan_rank_t owner) {
-  unsigned state = owner + 1;
-  for (size_t index = 0; index < size; ++index) value[index] = (unsigned char)(rand_r(&state) >> 8);
+  uint64_t state = (owner + UINT64_C(1)) * UINT64_C(0x9e3779b97f4a7c15);
+  for (size_t offset = 0; offset < size; offset += sizeof state) {
+    state ^= state << 13;
+    state ^= state >> 7;
+    state ^= state << 17;
+    memcpy(value + offset, &state, sizeof state);
+  }
 }
 
 static void read_values(const banyan_job_info_t* job, uint32_t read_count, unsigned char* expected,

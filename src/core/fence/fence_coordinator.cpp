@@ -202,9 +202,9 @@ void FenceCoordinator::handle_stream_vote(const FenceId& id, const wire::FenceSt
       std::exchange(fence->is_backup_late, true)) {
     return;
   }
-  tree_.announcer.announce_frame(fence->nodes,
-                                 make_frame(wire::FenceCollectRequestT{.id = encode_fence_id(id)}),
-                                 Durability::kTransient);
+  const wire::FenceCollectRequestT request{.id = encode_fence_id(id),
+                                           .copy_time_us = vote.copy_time_us};
+  tree_.announcer.announce_frame(fence->nodes, make_frame(request), Durability::kTransient);
 }
 
 void FenceCoordinator::handle_uploads(const FenceId& id, bool lacks_backup) {

@@ -73,7 +73,7 @@ void FenceParticipant::add_announcement_handlers() {
   dispatcher.add_handler<wire::FenceCollectRequestT>(
       [this](const wire::FenceCollectRequestT& request) {
         SetState* set = find_open_set(decode_fence_id(request.id));
-        if (set != nullptr) set->round->handle_collect_request();
+        if (set != nullptr) set->round->handle_collect_request(request);
       });
   dispatcher.add_handler<wire::FenceConfirmRequestT>(
       [this](const wire::FenceConfirmRequestT& request) { handle_confirm_request(request); });

@@ -194,7 +194,6 @@ void FenceRound::start_stream(const wire::FenceTransferRequestT& request) {
                                 .can_store_table = is_table_reserved,
                                 .has_backup = request.needs_backup});
   start_uploads(request.needs_backup ? owners : IndexSet());
-  stream_start_time_ = services_.tree.mesh.get_scheduler().get_time();
   min_backup_timeout_ = Duration(std::min<uint64_t>(request.backup_timeout_us, UINT32_MAX));
   start_transfer(owners);
   check_transfer();
@@ -215,9 +214,9 @@ void FenceRound::upload_contribution(NodeIndex owner) {
 
 // All nodes hold their copies by now, and the time of those shows how slow the network and the
 // machines are. The race starts once a collection could have ended.
-void FenceRound::handle_collect_request() {
+void FenceRound::handle_collect_request(const wire::FenceCollectRequestT& request) {
   is_awaiting_backup_ = true;
-  const Duration copy_time = services_.tree.mesh.get_scheduler().get_time() - stream_start_time_;
+  const Duration copy_time(request.copy_time_us);
   const Duration timeout = std::max(min_backup_timeout_, kTablesPerCopyShare * copy_time);
   backup_timer_.start(timeout - copy_time, [this] { start_race(); });
   check_transfer();
@@ -267,7 +266,10 @@ void FenceRound::cast_stream_votes(const FenceStream& stream) {
     if (is_pending) return;
     reducer.cast_vote(id_, nodes_, make_frame(wire::FenceBackupVoteT{.lacks_backup = has_failed}));
   } else if (stream.holds_copies() && (!is_pending || min_backup_timeout_ > Duration::zero())) {
-    const wire::FenceStreamVoteT vote{.lacks_backup = has_failed, .is_backup_late = is_pending};
+    const wire::FenceStreamVoteT vote{
+        .lacks_backup = has_failed,
+        .is_backup_late = is_pending,
+        .copy_time_us = static_cast<uint32_t>(stream.get_copy_time().count())};
     reducer.cast_vote(id_, nodes_, make_frame(vote));
   }
 }

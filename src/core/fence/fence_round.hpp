@@ -34,7 +34,7 @@ class FenceRound {
   void send_notice();
   void mark_known_to_root();
   void handle_transfer_request(const wire::FenceTransferRequestT& request);
-  void handle_collect_request();
+  void handle_collect_request(const wire::FenceCollectRequestT& request);
   // Does nothing unless this node holds the contribution, and is to upload it to the backup.
   void upload_contribution(NodeIndex owner);
   void check_transfer();
@@ -78,7 +78,6 @@ class FenceRound {
   std::vector<wire::BlockSlice> inline_slices_;
   IndexSet uploaded_owners_;  // whose contributions this node uploads
   FenceFaults faults_;
-  TimePoint stream_start_time_;
   Duration min_backup_timeout_{};  // zero if no collection may race with the uploads
   bool has_entered_ = false;
   bool has_contributed_ = false;

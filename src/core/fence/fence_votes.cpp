@@ -99,6 +99,7 @@ void register_fence_votes(Reducer& reducer) {
       [](wire::FenceStreamVoteT& total, const wire::FenceStreamVoteT& vote) {
         total.lacks_backup = total.lacks_backup || vote.lacks_backup;
         total.is_backup_late = total.is_backup_late || vote.is_backup_late;
+        total.copy_time_us = std::max(total.copy_time_us, vote.copy_time_us);
       });
   reducer.set_merge_function<wire::FenceBackupVoteT>(
       [](wire::FenceBackupVoteT& total, const wire::FenceBackupVoteT& vote) {

@@ -15,6 +15,9 @@ constexpr size_t kRoutedByteCost = 4;
 // With so many silent nodes the other holders are probably silent too, and each costs a timeout.
 constexpr uint32_t kMassFailureSuspectCount = 4;
 
+// A longer time without a chunk shows a paused peer, and not the speed of the network.
+constexpr Duration kMaxCountedCopyGap = std::chrono::milliseconds(250);
+
 // Without a reservation, half of the limit is kept for local gets and later fences.
 bool leaves_half_of_limit(const JobStore& store, size_t byte_count) {
   return store.get_reserved_bytes() + 2 * byte_count <= store.get_free_bytes();
@@ -53,7 +56,9 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
                  services_.exchange.open_channels(plan_.id.job_id, plan_.nodes,
                                                   plan_.get_mean_contribution_bytes());
                }}),
-      start_time_(mesh_.get_scheduler().get_time()) {
+      start_time_(mesh_.get_scheduler().get_time()),
+      last_chunk_time_(start_time_) {
+  update_local_relays();
   for (const auto& [owner, source] : layout_->copies) {
     if (plan_.owners.contains(owner) && !services_.exchange.holds_contribution(plan_.id, owner)) {
       pending_copies_.insert(owner);
@@ -231,10 +236,31 @@ void FenceStream::load_ranks(const IndexSet& ranks, bool is_dense) {
 }
 
 void FenceStream::handle_missing_contribution(NodeIndex owner) {
+  start_relaying();
   if (!pending_copies_.contains(owner)) puller_.pull_contribution(owner);
 }
 
+void FenceStream::handle_chunk(NodeIndex sender) {
+  puller_.get_monitor().record_answer(sender);
+  if (holds_copies()) return;
+  const TimePoint now = mesh_.get_scheduler().get_time();
+  copy_time_ += std::min(now - std::exchange(last_chunk_time_, now), kMaxCountedCopyGap);
+}
+
+// A node that is no gateway gets requests only from a member that has found the gateway silent.
+void FenceStream::start_relaying() {
+  if (!layout_->group.empty() || std::exchange(replaces_gateway_, true)) return;
+  reroute_requests();
+}
+
+void FenceStream::update_local_relays() {
+  local_relays_.clear();
+  if (replaces_gateway_) return;
+  local_relays_ = layout_->list_local_relays(mesh_.get_self(), mesh_.get_view().dead_nodes);
+}
+
 void FenceStream::reroute_requests() {
+  update_local_relays();
   nearest_holders_ = {};
   fetcher_.reroute_fetches();
   puller_.reroute_pulls();
@@ -246,6 +272,7 @@ void FenceStream::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch
                            [&](Rank rank) { return is_streamed_rank(rank); })) {
     return;
   }
+  if (!batch.requested_ranks.empty()) start_relaying();
   fetcher_.handle_batch(sender, batch, payload);
 }
 
@@ -337,6 +364,16 @@ std::optional<NodeIndex> FenceStream::select_owner_source(NodeIndex owner, bool 
     if (has_succeeded_) report_lost_values(owner);
     return std::nullopt;
   }
+  if (!is_direct) {
+    for (const NodeIndex relay : local_relays_) {
+      if (!suspects.contains(relay)) return relay;
+    }
+    // One link, instead of one to each of the gateway's neighbours.
+    if (local_relays_.size() == kLocalRelayCount && can_use_backup() &&
+        !suspects.contains(kBackupNode)) {
+      return kBackupNode;
+    }
+  }
   const NodeIndex node = select_node(owner, *holder, is_direct, suspects);
   if (suspects.empty() || !can_use_backup()) return node;
   const bool is_hedged_in_mass_failure =
@@ -348,14 +385,12 @@ std::optional<NodeIndex> FenceStream::select_owner_source(NodeIndex owner, bool 
 // Only the nearest holder is approached through relays, because they would turn back to it.
 NodeIndex FenceStream::select_node(NodeIndex owner, NodeIndex holder, bool is_direct,
                                    const IndexSet& suspects) const {
-  if (suspects.contains(holder)) {
-    const auto is_suspect = [&](NodeIndex node) { return suspects.contains(node); };
-    return find_nearest_holder(owner, is_suspect).value_or(holder);
-  }
-  if (is_direct) return holder;
-  return layout_->routes.select_next_hop(holder, [&](NodeIndex node) {
-    return suspects.contains(node) || mesh_.get_view().dead_nodes.contains(node);
-  });
+  const auto is_avoided = [&](NodeIndex node) {
+    return suspects.contains(node) || mesh_.get_view().dead_nodes.contains(node) ||
+           (replaces_gateway_ && layout_->routes.get_distance(node) == 0);
+  };
+  if (is_avoided(holder)) return find_nearest_holder(owner, is_avoided).value_or(holder);
+  return is_direct ? holder : layout_->routes.select_next_hop(holder, is_avoided);
 }
 
 std::optional<NodeIndex> FenceStream::find_nearest_holder(

@@ -8,7 +8,9 @@
 //                       wait too long pulls the table (ContributionPuller), along the same routes.
 //                       If a sample of the readers needs the table (DemandSampler), all nodes
 //                       exchange it over the transfer graph
-//   after a silence     requests go to other holders, and to the backup if those are silent too
+//   after a silence     requests go to a second node of the group, around a silent relay or to
+//   other
+//                       holders, and to the backup if those are silent too
 //
 // The data is durable at the success, and never repaired. A stream lasts as long as its job.
 #pragma once
@@ -41,6 +43,8 @@ class FenceStream : private RecordFetcher::Stream {
   FenceStream(Services services, StreamPlan plan, std::shared_ptr<const StreamLayout> layout);
 
   bool holds_copies() const { return pending_copies_.empty(); }
+  // The time in which the copies arrived, without the pauses of their sources.
+  Duration get_copy_time() const { return copy_time_; }
   // Whether readers must see records of `rank` that this node has not published.
   bool is_missing(Rank rank) const;
   // `ranks` belong to one node.
@@ -66,7 +70,7 @@ class FenceStream : private RecordFetcher::Stream {
   void handle_contribution(NodeIndex owner);
   // A peer pulls the contribution of `owner` through this node.
   void handle_missing_contribution(NodeIndex owner);
-  void handle_chunk(NodeIndex sender) { puller_.get_monitor().record_answer(sender); }
+  void handle_chunk(NodeIndex sender);
   void handle_transfer_state();
   void handle_deaths();
   void handle_batch(NodeIndex sender, const wire::RecordBatchT& batch, ByteSpan payload);
@@ -91,6 +95,8 @@ class FenceStream : private RecordFetcher::Stream {
   // `holder` is the nearest live one.
   NodeIndex select_node(NodeIndex owner, NodeIndex holder, bool is_direct,
                         const IndexSet& suspects) const;
+  void start_relaying();
+  void update_local_relays();
   void report_lost_values(NodeIndex owner);
   bool is_streamed_rank(Rank rank) const;
   size_t get_mean_rank_bytes() const;
@@ -117,13 +123,17 @@ class FenceStream : private RecordFetcher::Stream {
   IndexSet missing_owners_;
   IndexSet pending_copies_;                            // by owner
   NodeMap<std::optional<NodeIndex>> nearest_holders_;  // a cache, by the owner's gateway
+  std::vector<NodeIndex> local_relays_;
   uint32_t dead_node_count_ = 0;
+  bool replaces_gateway_ = false;
   bool is_table_required_ = false;
   bool do_all_need_table_ = false;
   bool has_succeeded_ = false;
   bool has_reported_loss_ = false;
   BackgroundState background_state_ = BackgroundState::kStopped;
   TimePoint start_time_;
+  TimePoint last_chunk_time_;
+  Duration copy_time_{};
 };
 
 }  // namespace banyan

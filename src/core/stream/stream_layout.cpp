@@ -107,4 +107,14 @@ StreamLayout::StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32
   }
 }
 
+std::vector<NodeIndex> StreamLayout::list_local_relays(NodeIndex self,
+                                                       const IndexSet& dead_nodes) const {
+  std::vector<NodeIndex> relays =
+      ((nodes & IndexSet(routes.find_group_range(self))) - dead_nodes).to_vector();
+  std::ranges::rotate(relays, std::ranges::lower_bound(relays, routes.find_gateway(self)));
+  relays.resize(
+      std::min<size_t>(std::ranges::find(relays, self) - relays.begin(), kLocalRelayCount));
+  return relays;
+}
+
 }  // namespace banyan

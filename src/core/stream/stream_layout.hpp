@@ -11,6 +11,9 @@
 
 namespace banyan {
 
+// The gateway, and one node to which its whole group fails over.
+inline constexpr size_t kLocalRelayCount = 2;
+
 struct StreamLayout {
   struct Copy {
     NodeIndex owner;
@@ -25,6 +28,10 @@ struct StreamLayout {
   std::vector<NodeIndex> select_holders(NodeIndex owner) const {
     return ring.select_holders(routes.find_gateway(owner));
   }
+
+  // The nodes through which `self` sends its requests, by preference: the first kLocalRelayCount
+  // live members of its group, counted from the gateway, as far as they precede `self`.
+  std::vector<NodeIndex> list_local_relays(NodeIndex self, const IndexSet& dead_nodes) const;
 
   IndexSet nodes;
   uint32_t ranks_per_node;

@@ -64,6 +64,17 @@ TEST_F(DefaultFenceTest, UnreachableBackupDelaysOnlyTheFirstFenceBriefly) {
   EXPECT_EQ(miss_count_, 0U);
 }
 
+TEST_F(DefaultFenceTest, PausedHolderDoesNotMultiplyTheTimeoutOfASilentBackup) {
+  constexpr Duration kPause = 1500ms;
+  start_cluster(1);
+  cluster_->get_backup().set_silent(true);
+  put_all_values();
+  // Its enter vote has left by then, and its copies have not.
+  cluster_->get_scheduler().schedule_task(1us,
+                                          [&] { cluster_->pause_node(kNodeCount - 1, kPause); });
+  run_fence(all_ranks_, kPause + 1200ms);
+}
+
 // The uploads end at any time before, during or after the collection that their timeout starts.
 TEST_F(DefaultFenceTest, EitherWinnerOfTheRaceKeepsEveryValue) {
   std::set<bool> are_tables_complete;

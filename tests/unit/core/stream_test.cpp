@@ -387,6 +387,35 @@ TEST_F(StreamTest, NodeDoesNotBypassAGatewayThatWaitsForAHolder) {
   EXPECT_EQ(cluster_->get_sent_traffic(reader).remote_byte_count, earlier_bytes);
 }
 
+TEST_F(StreamTest, GroupFailsOverToOneOfItsNodesAndThenToTheBackup) {
+  constexpr uint32_t kGroupSize = 8;
+  constexpr uint32_t kLargeNodeCount = kGroupSize * kNodeCount;
+  nodes_per_machine_ = kGroupSize;
+  for (const uint32_t paused_count : {1, 2}) {
+    start_cluster(1, 0, kLargeNodeCount);
+    for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 100);
+    run_fence(all_ranks_);
+    cluster_->run_for(500ms);
+    std::map<NodeIndex, uint64_t> earlier_bytes;  // by reader
+    std::minstd_rand random(1);
+    for (uint32_t index = 0; index < kGroupSize; ++index) {
+      const NodeIndex node = (find_gateway(0) + index) % kGroupSize;
+      if (index < paused_count) {
+        cluster_->pause_node(node, 3s);
+        continue;
+      }
+      earlier_bytes[node] = cluster_->get_sent_traffic(node).remote_byte_count;
+      start_read(node, find_gateway(0));
+      start_dependent_reads(node, 8, [&] { return random() % kLargeNodeCount; });
+    }
+    EXPECT_EQ(collect_success_count(1s), 9 * earlier_bytes.size());
+    const auto has_remote_link = [&](const auto& entry) {
+      return cluster_->get_sent_traffic(entry.first).remote_byte_count > entry.second;
+    };
+    EXPECT_EQ(std::ranges::count_if(earlier_bytes, has_remote_link), paused_count == 1 ? 1 : 0);
+  }
+}
+
 TEST_F(StreamTest, OneBusyReaderRarelyWaits) {
   run_wireup(64);
   EXPECT_LT(count_sequential_misses(0), all_ranks_.size() / 64);

@@ -10,6 +10,10 @@ namespace {
 // Above this radix, a further hop costs less than the further links.
 constexpr uint32_t kMaxRadix = 18;
 
+// The neighbours that may replace a silent relay. A radix with several digits is at least twice
+// this.
+constexpr int64_t kDetourCount = 2;
+
 // The smallest radix that represents value_count values in the fewest digits.
 uint32_t select_radix(uint32_t value_count) {
   for (uint32_t digit_count = 1;; ++digit_count) {
@@ -79,8 +83,15 @@ NodeIndex FetchRoutes::select_next_hop(NodeIndex target,
   int64_t unit = 1;
   while (unit * radix_ < 2 * distance) unit *= radix_;
   const int64_t step = (distance + (unit - 1) / 2) / unit * unit;
-  const NodeIndex next_hop = get_gateway(signed_distance > 0 ? step : -step);
-  return is_avoided(next_hop) ? target : next_hop;
+  const int64_t sign = signed_distance > 0 ? 1 : -1;
+  const NodeIndex next_hop = get_gateway(sign * step);
+  if (!is_avoided(next_hop)) return next_hop;
+  // After a step of the next lower digit, the route passes another relay.
+  for (int64_t digit = 1; unit > 1 && digit <= kDetourCount; ++digit) {
+    const NodeIndex detour = get_gateway(sign * digit * (unit / radix_));
+    if (!is_avoided(detour)) return detour;
+  }
+  return target;
 }
 
 uint32_t FetchRoutes::count_hops() const {

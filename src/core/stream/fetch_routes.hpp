@@ -29,7 +29,7 @@ class FetchRoutes {
   // form a cycle.
   uint32_t get_distance(NodeIndex target) const;
   // The first node on the route to `target` that is not to be avoided, or else `target` itself.
-  // Beyond the next gateway, only `target` is considered.
+  // A neighbour replaces a gateway that is to be avoided, so that the request needs no new link.
   NodeIndex select_next_hop(NodeIndex target,
                             const std::function<bool(NodeIndex)>& is_avoided) const;
   // The most hops between gateways of a route that passes this node: 1 unless it is a gateway.

@@ -93,6 +93,25 @@ TEST(StreamLayoutTest, EveryHolderPullsItsCopyFromTheOwnerOrAnEarlierHolder) {
   }
 }
 
+TEST(StreamLayoutTest, RequestsAvoidASilentRelayOverTheOpenedLinks) {
+  for (const uint32_t node_count : {2000, 16384}) {
+    const NodeTable table = make_table(node_count, 1, /*is_round_robin=*/false);
+    const StreamLayout layout(table, IndexSet({0, node_count}), /*ranks_per_node=*/1, /*self=*/0);
+    const FetchRoutes& routes = layout.routes;
+    for (NodeIndex target = 1; target < node_count; ++target) {
+      const uint32_t distance = routes.get_distance(target);
+      const NodeIndex relay = routes.select_next_hop(target, [](NodeIndex) { return false; });
+      if (distance > layout.ring.get_max_holder_distance() || relay == target) continue;
+      const NodeIndex next =
+          routes.select_next_hop(target, [&](NodeIndex node) { return node == relay; });
+      ASSERT_NE(next, relay);
+      ASSERT_TRUE(routes.get_neighbours().contains(next)) << "target " << target;
+      const uint32_t offset = (target + node_count - next) % node_count;
+      ASSERT_LT(std::min(offset, node_count - offset), distance);
+    }
+  }
+}
+
 TEST(StreamLayoutTest, RequestsTakeFewHopsOverTheOpenedLinks) {
   struct Case {
     uint32_t node_count;

@@ -75,7 +75,9 @@ void BackupClient::start_upload(const FenceId& id, NodeIndex owner,
   contribution = {{slices.begin(), slices.end()},
                   static_cast<uint32_t>(slices.size()),
                   static_cast<uint32_t>(byte_count / slices.size())};
-  if (session.link != 0) send_offer(session, key, contribution);
+  // Otherwise the offer shares a packet with others, at the backup's next answer.
+  const auto is_offered = [](const auto& entry) { return entry.second.is_offered; };
+  if (std::ranges::none_of(session.pending_uploads, is_offered)) send_offers(session);
 }
 
 UploadState BackupClient::get_upload_state(const FenceId& id, const IndexSet& owners) const {
@@ -95,6 +97,7 @@ void BackupClient::erase_uploads(const FenceId& id) {
   entry->second.stored_owners.erase(id);
   auto& uploads = entry->second.pending_uploads;
   uploads.erase(uploads.lower_bound({id, 0}), uploads.upper_bound({id, kRootNode}));
+  send_offers(entry->second);
 }
 
 void BackupClient::request_records(const FenceId& id, NodeIndex owner, Rank rank) {
@@ -128,14 +131,18 @@ void BackupClient::queue_request(Session& session, const Request& request) {
   });
 }
 
-void BackupClient::send_offer(const Session& session, const UploadKey& key,
-                              const Contribution& contribution) {
-  const auto& [id, owner] = key;
-  transport_->send_frame(
-      session.link, make_frame(wire::BackupOfferT{
-                        .id = encode_fence_id(id),
-                        .rank_count = session.job.map.get_rank_count(),
-                        .contribution = contribution.get_prefix(owner, contribution.slice_count)}));
+void BackupClient::send_offers(Session& session) {
+  if (session.link == 0) return;
+  for (auto& [key, upload] : session.pending_uploads) {
+    if (std::exchange(upload.is_offered, true)) continue;
+    const auto& [id, owner] = key;
+    const Contribution& contribution = upload.contribution;
+    transport_->send_frame(
+        session.link, make_frame(wire::BackupOfferT{.id = encode_fence_id(id),
+                                                    .rank_count = session.job.map.get_rank_count(),
+                                                    .contribution = contribution.get_prefix(
+                                                        owner, contribution.slice_count)}));
+  }
 }
 
 void BackupClient::start_waiting(Session& session) {
@@ -174,9 +181,8 @@ void BackupClient::dial_backup(Session& session) {
   const wire::BackupLocationT& location = *session.job.spec.backup;
   session.link = transport_->open_link(*location.endpoint, location.incarnation);
   job_ids_.emplace(session.link, session.job.id);
-  for (const auto& [key, upload] : session.pending_uploads) {
-    send_offer(session, key, upload.contribution);
-  }
+  for (auto& [key, upload] : session.pending_uploads) upload.is_offered = false;
+  send_offers(session);
   for (auto& [request, reply_count] : session.reply_counts) {
     reply_count = 1;
     queue_request(session, request);
@@ -204,9 +210,10 @@ void BackupClient::on_frame(LinkId link, const Frame& frame) {
 // A grant that a new link repeats is no progress: that link may again lose all large segments.
 void BackupClient::handle_grant(Session& session, const wire::BackupGrantT& grant) {
   const FenceId id = decode_fence_id(grant.id);
+  send_offers(session);
   const auto entry = session.pending_uploads.find({id, grant.slices.owner()});
   if (entry == session.pending_uploads.end()) return;
-  auto& [contribution, granted_count] = entry->second;
+  auto& [contribution, granted_count, is_offered] = entry->second;
   const uint32_t end = std::min(grant.slices.end(), contribution.slice_count);
   if (end == 0 || end > granted_count) record_progress(session);
   granted_count = std::max(granted_count, end);
@@ -219,6 +226,7 @@ void BackupClient::handle_grant(Session& session, const wire::BackupGrantT& gran
 void BackupClient::handle_receipt(Session& session, const wire::BackupReceiptT& receipt) {
   const FenceId id = decode_fence_id(receipt.id);
   record_progress(session);
+  send_offers(session);
   if (!receipt.is_stored) {
     fail_uploads(session);
   } else if (session.pending_uploads.erase({id, receipt.owner}) > 0) {

@@ -63,6 +63,7 @@ class BackupClient : private LinkHandler {
   struct Upload {
     Contribution contribution;
     uint32_t granted_count = 0;  // the most on any link
+    bool is_offered = false;     // on the current link
   };
   // `rank` is kAllRanks for a whole contribution.
   struct Request {
@@ -117,7 +118,7 @@ class BackupClient : private LinkHandler {
   void fail_uploads(Session& session) const;
   void schedule_dial(Session& session, Duration delay);
   void dial_backup(Session& session);
-  void send_offer(const Session& session, const UploadKey& key, const Contribution& contribution);
+  void send_offers(Session& session);
   void add_request(const Request& request);
   void queue_request(Session& session, const Request& request);
 

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kWindowInterval = std::chrono::milliseconds(50);
 // A node that falls silent takes at most this much of the window for each of its uploads.
 constexpr size_t kMaxGrantBytes = size_t{512} << 10;
+// The uploads of one link are granted together up to this, so that they share packets.
+constexpr size_t kMaxLinkBatchBytes = size_t{1} << 20;
 // After so many intervals without a slice, the grants no longer count against the window.
 constexpr uint32_t kMaxIdleIntervalCount = 5;
 constexpr uint32_t kIntervalsPerEmptyGrant = 40;
@@ -21,8 +23,7 @@ constexpr size_t kLimitsPerSpareStore = 4;
 
 BackupServer::BackupServer(Scheduler& scheduler, Transport& transport,
                            SegmentFactory create_segment, size_t limit_bytes)
-    : scheduler_(scheduler),
-      transport_(transport),
+    : transport_(transport),
       create_segment_(std::move(create_segment)),
       budget_(std::make_shared<StoreBudget>(limit_bytes)),
       window_timer_(scheduler),
@@ -47,13 +48,11 @@ void BackupServer::preallocate_store(uint32_t rank_count, size_t byte_count) {
   spare_store_ = create_store(rank_count);
   if (!spare_store_) return;
   spare_rank_count_ = rank_count;
-  preallocator_.emplace(scheduler_, *spare_store_)
-      .start_allocation(std::min(byte_count, budget_->limit_bytes / kLimitsPerSpareStore));
+  spare_store_->expect_bytes(std::min(byte_count, budget_->limit_bytes / kLimitsPerSpareStore));
   spare_timer_.start(kSpareStoreTimeout, [this] { take_spare_store(); });
 }
 
 std::unique_ptr<JobStore> BackupServer::take_spare_store() {
-  preallocator_.reset();
   spare_timer_.cancel();
   return std::move(spare_store_);
 }
@@ -66,6 +65,7 @@ void BackupServer::on_frame(LinkId link, const Frame& frame) {
 void BackupServer::on_link_closed(LinkId link, CloseReason /*reason*/,
                                   const std::string& /*detail*/) {
   uploads_.erase(uploads_.lower_bound({link, {}}), uploads_.lower_bound({link + 1, {}}));
+  unsent_receipts_.erase(link);
 }
 
 void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
@@ -91,7 +91,7 @@ void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
     end_upload(key, /*is_stored=*/true);
     return;
   }
-  uploads_[key] = static_cast<uint32_t>(contribution.slices.size());
+  uploads_[key] = {.granted_count = static_cast<uint32_t>(contribution.slices.size())};
   queued_uploads_.push_back(key);
   window_timer_.start_unless_pending(kWindowInterval, [this] { update_window(); });
 }
@@ -104,7 +104,7 @@ void BackupServer::handle_chunk(LinkId link, const wire::TransferChunkT& chunk,
   if (upload == uploads_.end()) return;
   JobBackup& job = jobs_.at(key.id.job_id);
   Contribution& contribution = job.contributions[key.id][key.owner];
-  granted_bytes_ -= std::min<size_t>(granted_bytes_, contribution.mean_slice_size);
+  release_grant(upload->second.grant_interval, contribution.mean_slice_size);
   interval_bytes_ += frame.payload.size();
   const uint32_t held_count = chunk.prefixes.front().held_count();
   // An earlier link may have delivered the slice meanwhile.
@@ -120,34 +120,73 @@ void BackupServer::handle_chunk(LinkId link, const wire::TransferChunkT& chunk,
   }
   if (contribution.is_complete()) {
     end_upload(key, /*is_stored=*/true);
-  } else if (held_count == upload->second) {
+  } else if (held_count == upload->second.granted_count) {
     queued_uploads_.push_front(key);
   }
 }
 
+// A grant that a much later one has overtaken waits for its node, and not in this host's queues.
+void BackupServer::release_grant(uint32_t grant_interval, size_t byte_count) {
+  if (const auto entry = granted_bytes_.find(grant_interval); entry != granted_bytes_.end()) {
+    entry->second -= std::min(entry->second, byte_count);
+  }
+  std::erase_if(granted_bytes_, [&](const auto& entry) {
+    return entry.second == 0 || entry.first + 1 < grant_interval;
+  });
+}
+
+bool BackupServer::is_window_full() const {
+  size_t byte_count = 0;
+  for (const auto& [interval, interval_byte_count] : granted_bytes_) {
+    byte_count += interval_byte_count;
+  }
+  return byte_count >= window_bytes_;
+}
+
+// A receipt waits for the link's other uploads, at most until the next update_window.
 void BackupServer::end_upload(const UploadKey& key, bool is_stored) {
   uploads_.erase(key);
-  transport_.send_frame(
-      key.link, make_frame(wire::BackupReceiptT{
-                    .id = encode_fence_id(key.id), .owner = key.owner, .is_stored = is_stored}));
+  unsent_receipts_[key.link].push_back(
+      {.id = encode_fence_id(key.id), .owner = key.owner, .is_stored = is_stored});
+  const auto next = uploads_.lower_bound({key.link, {}});
+  if (next == uploads_.end() || next->first.link != key.link) send_receipts(key.link);
+}
+
+void BackupServer::send_receipts(LinkId link) {
+  const auto entry = unsent_receipts_.extract(link);
+  for (const wire::BackupReceiptT& receipt : entry.mapped()) {
+    transport_.send_frame(link, make_frame(receipt));
+  }
 }
 
 void BackupServer::grant_slices() {
-  for (; !queued_uploads_.empty() && granted_bytes_ < window_bytes_; queued_uploads_.pop_front()) {
-    const auto entry = uploads_.find(queued_uploads_.front());
-    if (entry == uploads_.end()) continue;
-    const auto& [link, id, owner] = entry->first;
-    uint32_t& granted_count = entry->second;
-    const Contribution& contribution = jobs_.at(id.job_id).contributions[id][owner];
-    const uint32_t count =
-        std::min<size_t>(contribution.slice_count - granted_count,
-                         1 + kMaxGrantBytes / (size_t{contribution.mean_slice_size} + 1));
-    transport_.send_frame(link, make_frame(wire::BackupGrantT{
-                                    .id = encode_fence_id(id),
-                                    .slices = {owner, granted_count, granted_count + count}}));
-    granted_count += count;
-    granted_bytes_ += size_t{count} * contribution.mean_slice_size;
+  while (!queued_uploads_.empty() && !is_window_full()) {
+    const LinkId link = queued_uploads_.front().link;
+    for (size_t batch_bytes = 0; batch_bytes < kMaxLinkBatchBytes && !queued_uploads_.empty() &&
+                                 queued_uploads_.front().link == link;
+         queued_uploads_.pop_front()) {
+      batch_bytes += send_grant(queued_uploads_.front());
+    }
   }
+}
+
+size_t BackupServer::send_grant(const UploadKey& key) {
+  const auto entry = uploads_.find(key);
+  if (entry == uploads_.end()) return 0;
+  auto& [granted_count, grant_interval] = entry->second;
+  const Contribution& contribution = jobs_.at(key.id.job_id).contributions[key.id][key.owner];
+  const uint32_t count =
+      std::min<size_t>(contribution.slice_count - granted_count,
+                       1 + kMaxGrantBytes / (size_t{contribution.mean_slice_size} + 1));
+  transport_.send_frame(
+      key.link,
+      make_frame(wire::BackupGrantT{.id = encode_fence_id(key.id),
+                                    .slices = {key.owner, granted_count, granted_count + count}}));
+  granted_count += count;
+  grant_interval = interval_count_;
+  const size_t byte_count = size_t{count} * contribution.mean_slice_size;
+  granted_bytes_[grant_interval] += byte_count;
+  return byte_count;
 }
 
 void BackupServer::update_window() {
@@ -155,10 +194,12 @@ void BackupServer::update_window() {
   idle_interval_count_ = std::exchange(interval_bytes_, 0) == 0 ? idle_interval_count_ + 1 : 0;
   if (idle_interval_count_ == kMaxIdleIntervalCount || uploads_.empty()) {
     idle_interval_count_ = 0;
-    granted_bytes_ = 0;
+    granted_bytes_.clear();
   }
+  ++interval_count_;
+  while (!unsent_receipts_.empty()) send_receipts(unsent_receipts_.begin()->first);
   grant_slices();
-  if (++interval_count_ % kIntervalsPerEmptyGrant == 0) {
+  if (interval_count_ % kIntervalsPerEmptyGrant == 0) {
     for (const auto& [link, id, owner] : queued_uploads_) {
       transport_.send_frame(
           link, make_frame(wire::BackupGrantT{.id = encode_fence_id(id), .slices = {owner, 0, 0}}));

@@ -18,7 +18,6 @@
 
 #include "core/base/transport.hpp"
 #include "core/store/fence_id.hpp"
-#include "core/store/preallocator.hpp"
 #include "core/transfer/contribution.hpp"
 #include "wire/stream_generated.h"
 
@@ -33,8 +32,8 @@ class BackupServer : private LinkHandler {
   BackupServer& operator=(const BackupServer&) = delete;
   ~BackupServer() override { transport_.set_handler(nullptr); }
 
-  // Allocates byte_count bytes for the next job of rank_count ranks, between other work. The first
-  // touch of a table's memory can take longer than its upload.
+  // Lets a segment allocate byte_count bytes for the next job of rank_count ranks. The first touch
+  // of a table's memory can take longer than its upload.
   void preallocate_store(uint32_t rank_count, size_t byte_count);
   size_t get_stored_bytes() const { return budget_->reserved_bytes; }
 
@@ -54,6 +53,11 @@ class BackupServer : private LinkHandler {
     auto operator<=>(const UploadKey&) const = default;
   };
 
+  struct Upload {
+    uint32_t granted_count = 0;   // of slices
+    uint32_t grant_interval = 0;  // interval_count_ at the last grant
+  };
+
   void on_link_connected(LinkId /*link*/) override {}
   void on_frame(LinkId link, const Frame& frame) override;
   void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
@@ -66,27 +70,32 @@ class BackupServer : private LinkHandler {
   void handle_request(LinkId link, const wire::BackupRequestT& request);
   void handle_release(JobId job_id);
   void end_upload(const UploadKey& key, bool is_stored);
+  void send_receipts(LinkId link);
+  void release_grant(uint32_t grant_interval, size_t byte_count);
+  bool is_window_full() const;
   void grant_slices();
+  // Returns the number of bytes that it has granted.
+  size_t send_grant(const UploadKey& key);
   void update_window();
 
-  Scheduler& scheduler_;
   Transport& transport_;
   SegmentFactory create_segment_;
   std::shared_ptr<StoreBudget> budget_;
   Dispatcher<LinkId> dispatcher_;
   std::map<JobId, JobBackup> jobs_;
   std::set<JobId> released_jobs_;
-  std::map<UploadKey, uint32_t> uploads_;  // the number of granted slices
-  std::deque<UploadKey> queued_uploads_;   // may have slices that are not granted
+  std::map<UploadKey, Upload> uploads_;
+  std::map<LinkId, std::vector<wire::BackupReceiptT>> unsent_receipts_;
+  std::deque<UploadKey> queued_uploads_;  // may have slices that are not granted
   size_t window_bytes_ = kMinWindowBytes;
-  size_t granted_bytes_ = 0;   // that have not arrived, and count against the window
+  // Those that have not arrived and count against the window, by Upload::grant_interval.
+  std::map<uint32_t, size_t> granted_bytes_;
   size_t interval_bytes_ = 0;  // received since the last update_window
   uint32_t interval_count_ = 0;
   uint32_t idle_interval_count_ = 0;
   Timer window_timer_;
   std::unique_ptr<JobStore> spare_store_;  // of preallocate_store
   uint32_t spare_rank_count_ = 0;
-  std::optional<Preallocator> preallocator_;
   Timer spare_timer_;
 };
 

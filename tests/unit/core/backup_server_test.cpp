@@ -1,0 +1,106 @@
+#include <gtest/gtest.h>
+
+#include "support/simulated_backup.hpp"
+#include "support/simulated_scheduler.hpp"
+
+namespace banyan::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kSliceSize = 32 << 10;
+
+// Offers contributions of one slice, and answers each grant after a delay.
+class MockGateway : private LinkHandler {
+ public:
+  MockGateway(Scheduler& scheduler, SimulatedBackup& backup, IndexRange owners, Duration delay)
+      : scheduler_(scheduler), transport_(backup.add_transport(scheduler)), delay_(delay) {
+    transport_.set_handler(this);
+    const LinkId link = transport_.open_link({}, 0);
+    for (NodeIndex owner = owners.first; owner < owners.end; ++owner) {
+      transport_.send_frame(link, make_frame(wire::BackupOfferT{
+                                      .rank_count = 1, .contribution = {owner, 1, 1, kSliceSize}}));
+    }
+  }
+
+  uint32_t get_receipt_count() const { return receipt_count_; }
+  // Frames that arrive at the same time share a packet.
+  size_t get_packet_count() const { return arrival_times_.size(); }
+
+ private:
+  void on_link_connected(LinkId /*link*/) override {}
+  void on_link_closed(LinkId /*link*/, CloseReason /*reason*/,
+                      const std::string& /*detail*/) override {}
+  void on_frame(LinkId link, const Frame& frame) override {
+    arrival_times_.insert(scheduler_.get_time());
+    if (const auto* receipt = get_header<wire::BackupReceipt>(frame)) {
+      receipt_count_ += receipt->is_stored() ? 1 : 0;
+      return;
+    }
+    const wire::SliceRequest slices = *get_header<wire::BackupGrant>(frame)->slices();
+    if (slices.end() == 0) return;
+    // The slices of one link do not arrive at the same time.
+    const Duration delay = delay_ + Duration(slices.owner() % 8);
+    scheduler_.schedule_task(delay, [this, link, owner = slices.owner()] {
+      static const std::vector<uint8_t> payload(kSliceSize);
+      const wire::TransferChunkT chunk{.prefixes = {{owner, 1, 1, kSliceSize}},
+                                       .slices = {{1, owner, kSliceSize, 0, 0, kSliceSize, false}}};
+      transport_.send_frame(link, make_frame(chunk, Bytes(nullptr, payload)));
+    });
+  }
+
+  Scheduler& scheduler_;
+  Transport& transport_;
+  Duration delay_;
+  uint32_t receipt_count_ = 0;
+  std::set<TimePoint> arrival_times_;
+};
+
+class BackupServerTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kGatewayCount = 256;
+  static constexpr uint32_t kGroupSize = 8;
+
+  void add_gateway(Duration delay) {
+    const auto first_owner = static_cast<NodeIndex>(gateways_.size() * kGroupSize);
+    gateways_.emplace_back(scheduler_, backup_, IndexRange{first_owner, first_owner + kGroupSize},
+                           delay);
+  }
+
+  uint32_t count_receipts() const {
+    uint32_t count = 0;
+    for (const MockGateway& gateway : gateways_) count += gateway.get_receipt_count();
+    return count;
+  }
+
+  SimulatedScheduler scheduler_;
+  SimulatedBackup backup_{scheduler_, size_t{1} << 30};
+  std::deque<MockGateway> gateways_;
+};
+
+TEST_F(BackupServerTest, GroupSharesOnePacketOfGrantsAndOneOfReceipts) {
+  for (uint32_t index = 0; index < kGatewayCount; ++index) add_gateway(5ms);
+  scheduler_.run_for(1s);
+  ASSERT_EQ(count_receipts(), kGatewayCount * kGroupSize);
+  size_t packet_count = 0;
+  for (const MockGateway& gateway : gateways_) packet_count += gateway.get_packet_count();
+  EXPECT_LT(packet_count, kGatewayCount * 5 / 2);
+}
+
+TEST_F(BackupServerTest, PausedGatewaysDoNotCloseTheWindow) {
+  for (uint32_t index = 0; index < kGatewayCount; ++index) add_gateway(index % 4 == 0 ? 3s : 20ms);
+  scheduler_.run_for(600ms);
+  EXPECT_EQ(count_receipts(), kGatewayCount * 3 / 4 * kGroupSize);
+  scheduler_.run_for(4s);
+  EXPECT_EQ(count_receipts(), kGatewayCount * kGroupSize);
+}
+
+// A delay that all gateways share may be the queue of the launch host's link.
+TEST_F(BackupServerTest, CommonDelayKeepsTheWindowSmall) {
+  for (uint32_t index = 0; index < kGatewayCount; ++index) add_gateway(200ms);
+  scheduler_.run_for(1100ms);
+  EXPECT_LE(count_receipts() * kSliceSize, 5 * (size_t{5} << 19));
+}
+
+}  // namespace
+}  // namespace banyan::test

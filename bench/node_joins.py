@@ -11,6 +11,7 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 SAMPLE_COUNT = 5
 
@@ -30,6 +31,9 @@ class Tree:
         command += map(str, arguments)
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
+    def get_status(self) -> Any:
+        return json.loads(self.run_command("status", "--json"))["trees"][0]
+
     def list_daemon_pids(self) -> list[int]:
         """In node order."""
         script = "echo $BANYAN_RANK $BANYAN_DAEMON_PID"
@@ -37,21 +41,23 @@ class Tree:
         return [pid for _, pid in sorted(tuple(map(int, line.split())) for line in lines)]
 
 
-def replace_nodes(tree: Tree, join_count: int) -> None:
-    root_pid = json.loads(tree.run_command("status", "--json"))["trees"][0]["root_pid"]
+def replace_nodes(tree: Tree, join_count: int, batch_size: int) -> None:
+    root_pid = tree.get_status()["root_pid"]
     stable_pid, *pids = tree.list_daemon_pids()
     durations_ms = []
     for index in range(1, join_count + 1):
-        pids = pids or tree.list_daemon_pids()[1:]
-        os.kill(pids.pop(0), signal.SIGKILL)
-        while json.loads(tree.run_command("status", "--json"))["trees"][0]["dead_nodes"] == []:
+        if len(pids) < batch_size:
+            pids = tree.list_daemon_pids()[1:]
+        for _ in range(batch_size):
+            os.kill(pids.pop(0), signal.SIGKILL)
+        while len(tree.get_status()["dead_nodes"]) < batch_size:
             time.sleep(0.01)
         start_time = time.monotonic()
         tree.run_command("nodes add", "localhost")
         durations_ms.append(1000 * (time.monotonic() - start_time))
         if index % max(join_count // SAMPLE_COUNT, 1) == 0:
             print(
-                f"{index} joins: root {read_private_kib(root_pid)} KiB, "
+                f"{index * batch_size} nodes: root {read_private_kib(root_pid)} KiB, "
                 f"node 0 {read_private_kib(stable_pid)} KiB",
                 flush=True,
             )
@@ -64,12 +70,14 @@ def main() -> None:
     parser.add_argument("--banyan", default=str(Path(__file__).parents[1] / "build/bin/banyan"))
     parser.add_argument("--local-nodes", type=int, default=20)
     parser.add_argument("--join-count", type=int, default=100)
+    parser.add_argument("--batch-size", type=int, default=1, help="nodes per join; below half")
+    parser.add_argument("--tree", type=Path, help="a new tree file, whose event log then remains")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        tree = Tree(options.banyan, Path(directory) / "tree")
+        tree = Tree(options.banyan, options.tree or Path(directory) / "tree")
         tree.run_command("start", "--local-nodes", options.local_nodes)
         try:
-            replace_nodes(tree, options.join_count)
+            replace_nodes(tree, options.join_count, options.batch_size)
         finally:
             tree.run_command("stop")
 

@@ -122,11 +122,20 @@ std::vector<RankMap> map_selected_members(std::span<const Host> nodes, Placement
 
 Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
   std::vector<NodeIndex> node_indexes = list_available_nodes(hosts, request);
-  std::vector<Host> nodes;
-  nodes.reserve(node_indexes.size());
-  for (const NodeIndex node : node_indexes) nodes.push_back(hosts[node / request.nodes_per_host]);
+  const auto copy_nodes = [&] {
+    HostList copies;
+    copies.reserve(node_indexes.size());
+    for (const NodeIndex node : node_indexes)
+      copies.push_back(hosts[node / request.nodes_per_host]);
+    return copies;
+  };
+  // A copy of a large tree's hosts costs more than the placement of a small job.
+  const bool is_identity = request.nodes_per_host == 1 && node_indexes.size() == hosts.size();
+  HostList copied_nodes = is_identity ? HostList() : copy_nodes();
+  std::span<const Host> nodes =
+      is_identity ? std::span(hosts) : std::span<const Host>(copied_nodes);
   const HostList spares(nodes.end() - request.spare_node_count, nodes.end());
-  nodes.resize(nodes.size() - spares.size());
+  nodes = nodes.first(nodes.size() - spares.size());
   node_indexes.resize(nodes.size());
 
   if (!request.member_indexes.empty() && !request.rank_count && !request.node_count &&
@@ -138,10 +147,14 @@ Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
   }
   PlacementRequest selection = select_members(nodes, request);
   std::ranges::copy(spares, std::back_inserter(selection.excluded_hosts));
-  Placement placement{.member_maps =
-                          request.programs.empty()
-                              ? map_selected_members(nodes, selection, request.member_count)
-                              : map_programs(nodes, selection)};
+  Placement placement;
+  if (request.programs.empty()) {
+    placement.member_maps = map_selected_members(nodes, selection, request.member_count);
+  } else {
+    copied_nodes = copy_nodes();
+    placement.member_maps = map_programs(copied_nodes, selection);
+    nodes = copied_nodes;  // with the programs' own hosts
+  }
   placement.member_indexes = (request.member_indexes.empty() ? IndexSet({0, request.member_count})
                                                              : request.member_indexes)
                                  .to_vector();

@@ -34,9 +34,13 @@ constexpr std::chrono::milliseconds kStdoutPollInterval{10};
 Placement place_on_nodes(const HostList& tree_hosts, const IndexSet& node_set,
                          const PlacementRequest& request) {
   const std::vector<NodeIndex> nodes = node_set.to_vector();
+  const bool has_all_nodes = nodes.size() == tree_hosts.size();
   HostList hosts;
-  for (const NodeIndex node : nodes) hosts.push_back(tree_hosts[node]);
-  Placement placement = place_ranks(hosts, request);
+  if (!has_all_nodes) {
+    hosts.reserve(nodes.size());
+    for (const NodeIndex node : nodes) hosts.push_back(tree_hosts[node]);
+  }
+  Placement placement = place_ranks(has_all_nodes ? tree_hosts : hosts, request);
   for (RankMap& map : placement.member_maps) {
     map = move_nodes(map, [&](NodeIndex node) { return nodes[placement.node_indexes[node]]; });
   }
@@ -117,6 +121,7 @@ void move_to_nodes(std::string& launcher_path, std::string& node_path) {
 
 HostList list_tree_hosts(const wire::TreeDescriptionT& tree) {
   HostList hosts;
+  hosts.reserve(tree.hosts.size());
   for (NodeIndex node = 0; node < tree.hosts.size(); ++node) {
     hosts.push_back({.name = tree.hosts[node]});
     if (tree.slot_counts.at(node) != 0) hosts.back().slot_count = tree.slot_counts[node];
@@ -172,7 +177,8 @@ RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::Submit
   const wire::TreeDescriptionT& description = tree.get_description();
   const IndexSet replaced_nodes = IndexSet::from_wire(description.replaced_nodes);
   std::vector<std::string> current_hosts;
-  for (NodeIndex node = 0; node < description.hosts.size(); ++node) {
+  // Only a port range makes their number matter.
+  for (NodeIndex node = 0; description.first_port != 0 && node < description.hosts.size(); ++node) {
     if (!replaced_nodes.contains(node)) current_hosts.push_back(description.hosts[node]);
   }
   const BackupProcess backup(plan,

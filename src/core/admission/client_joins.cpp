@@ -1,7 +1,23 @@
 // The part of ClientService that describes the nodes, and passes on requests to add some.
 #include "core/admission/client_service.hpp"
 
+#include "core/base/host_list_encoding.hpp"
+
 namespace banyan {
+namespace {
+
+// Of a node whose command has ended before it named the host. No host has this name.
+constexpr const char* kUnnamedHost = "?";
+
+// RootConnection restores both vectors.
+void compact_description(wire::TreeDescriptionT& description) {
+  std::ranges::replace(description.hosts, "", kUnnamedHost);
+  description.host_list = encode_host_list(std::exchange(description.hosts, {}));
+  std::vector<uint32_t>& counts = description.slot_counts;
+  while (counts.size() > 1 && counts.back() == counts[counts.size() - 2]) counts.pop_back();
+}
+
+}  // namespace
 
 JoinCoordinator::Ports ClientService::make_join_ports() {
   return {.request_joins = ports_.request_joins,
@@ -71,28 +87,34 @@ void ClientService::add_promoted_nodes(IndexRange nodes) {
 }
 
 // Clients place jobs by it, so it omits the nodes that are still joining.
-const Frame& ClientService::get_description_frame() {
+Frame ClientService::make_description_frame(bool is_compact) const {
   const Mesh& mesh = root_.control_tree.mesh;
   const View& view = mesh.get_view();
-  // Encoding the hosts of a large tree takes longer than the rest of a short job.
-  if (description_frame_ && description_epoch_ == view.epoch &&
-      IndexSet::from_wire(description_.drained_nodes) == queue_.get_drained_nodes()) {
-    return *description_frame_;
-  }
   const IndexSet nodes({0, mesh.get_voter_end()});
-  description_.term = view.get_term();
-  description_.hosts.assign(get_host_names().begin(), get_host_names().begin() + nodes.size());
-  description_.slot_counts = list_slot_counts();
-  description_.dead_nodes = (view.dead_nodes & nodes).to_wire();
-  description_.drained_nodes = queue_.get_drained_nodes().to_wire();
-  description_.replaced_nodes = (joins_.get_hosts().find_replaced_nodes() & nodes).to_wire();
-  description_.reserve_nodes = queue_.get_reserve_nodes().to_wire();
+  wire::TreeDescriptionT description = description_;
+  description.term = view.get_term();
+  description.hosts.assign(get_host_names().begin(), get_host_names().begin() + nodes.size());
+  description.slot_counts = list_slot_counts();
+  description.dead_nodes = (view.dead_nodes & nodes).to_wire();
+  description.drained_nodes = queue_.get_drained_nodes().to_wire();
+  description.replaced_nodes = (joins_.get_hosts().find_replaced_nodes() & nodes).to_wire();
+  description.reserve_nodes = queue_.get_reserve_nodes().to_wire();
   const IndexRange added_nodes{mesh.get_node_table().get_launch_node_count(), nodes.size()};
-  description_.has_added_nodes = added_nodes.size() != 0;
-  description_epoch_ = view.epoch;
-  return description_frame_.emplace(make_frame(
-      description_,
-      description_.has_added_nodes ? encode_frame(make_contacts_frame(added_nodes)) : Bytes()));
+  description.has_added_nodes = added_nodes.size() != 0;
+  if (is_compact) compact_description(description);
+  return make_frame(description, description.has_added_nodes
+                                     ? encode_frame(make_contacts_frame(added_nodes))
+                                     : Bytes());
+}
+
+// Encoding the hosts of a large tree takes longer than the rest of a short job.
+const Frame& ClientService::get_description_frame() {
+  const std::pair key(root_.control_tree.mesh.get_view().epoch, queue_.get_drained_nodes());
+  if (!description_frame_ || description_key_ != key) {
+    description_frame_ = make_description_frame(/*is_compact=*/true);
+    description_key_ = key;
+  }
+  return *description_frame_;
 }
 
 void ClientService::complete_status(wire::TreeStatusT& status) const {

@@ -201,7 +201,8 @@ void ClientService::greet_client(LinkId link, const wire::ClientHelloT& hello) {
   release_queue();
   clients_.at(link).has_other_version = has_other_version;
   clients_.at(link).knows_stable_protocol = hello.knows_stable_protocol;
-  send_frame(link, get_description_frame());
+  send_frame(link, has_other_version ? make_description_frame(/*is_compact=*/false)
+                                     : get_description_frame());
 }
 
 void ClientService::confirm_requests(LinkId link, const wire::CommitRequestT& request) {

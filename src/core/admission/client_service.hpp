@@ -145,6 +145,7 @@ class ClientService : private LinkHandler {
   void update_pool();
   Frame make_contacts_frame(IndexRange nodes) const;
   void add_promoted_nodes(IndexRange nodes);
+  Frame make_description_frame(bool is_compact) const;
   const Frame& get_description_frame();
 
   void restore_session(SubmissionId submission_id);
@@ -169,7 +170,7 @@ class ClientService : private LinkHandler {
   wire::TreeDescriptionT description_;
   JoinCoordinator joins_{root_.control_tree, description_, make_join_ports()};
   std::optional<Frame> description_frame_;
-  uint64_t description_epoch_ = 0;  // of the view that description_frame_ has
+  std::pair<uint64_t, IndexSet> description_key_;  // that frame's view epoch and drained nodes
   Dispatcher<LinkId> requests_;
   std::map<LinkId, Client> clients_;
   std::map<SubmissionId, Session> sessions_;

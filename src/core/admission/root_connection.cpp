@@ -3,6 +3,7 @@
 #include <bit>
 #include <ranges>
 
+#include "core/base/host_list_encoding.hpp"
 #include "core/base/version.hpp"
 #include "core/topology/ring_stride.hpp"
 #include "wire/client_relay_generated.h"
@@ -22,6 +23,9 @@ constexpr uint32_t kStepsPerRedial = 2;
 constexpr uint32_t kStepsPerPath = 8;
 // While a peer is busy, the steps between further connections double up to this.
 constexpr uint32_t kMaxBackoffStepCount = 16;
+// A new command asks no node for this many steps while the tree file's root has accepted its
+// connection. Parsing the nodes and a handshake with one cost more than a short job.
+constexpr uint32_t kFirstAnswerStepCount = 4;
 // A daemon that misses a stop exits within this time, unless it still has its first lease.
 constexpr std::chrono::seconds kDaemonExitTimeout{10};
 
@@ -137,6 +141,10 @@ void RootConnection::adopt_link(LinkId link, NodeEntry root, wire::TreeDescripti
   last_root_ = std::move(root);
   is_last_root_gone_ = false;
   description_ = std::move(description);
+  if (!description_.host_list.empty() && !description_.slot_counts.empty()) {
+    description_.hosts = decode_host_list(description_.host_list);
+    description_.slot_counts.resize(description_.hosts.size(), description_.slot_counts.back());
+  }
   end_search();
   if (root_link_ != 0) previous_links_.push_back(root_link_);
   root_link_ = link;
@@ -204,6 +212,9 @@ void RootConnection::continue_search() {
   search_timer_.start(kSearchInterval, [this] { continue_search(); });
   check_direct_path();
   busy_step_count_ = has_busy_peer() ? busy_step_count_ + 1 : 0;
+  if (description_.hosts.empty() && busy_step_count_ != 0 && step_count_ < kFirstAnswerStepCount) {
+    return;
+  }
   if (!std::has_single_bit(busy_step_count_) && busy_step_count_ % kMaxBackoffStepCount != 0) {
     return;
   }

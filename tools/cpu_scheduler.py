@@ -54,7 +54,7 @@ class RunningTask:
     expected_end_time: float
 
 
-def supervise_task(task: Task, cpus: Sequence[int]) -> bytes:
+def supervise_task(task: Task, cpus: Sequence[int], slowdown: float) -> bytes:
     """Adopts the task's orphans, so that the CPU time includes detached daemons."""
     os.sched_setaffinity(0, cpus)
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
@@ -62,7 +62,7 @@ def supervise_task(task: Task, cpus: Sequence[int]) -> bytes:
     with task.log_path.open("w") as log_file:
         process = subprocess.Popen(
             list(map(str, task.command)),
-            env=task.environment,
+            env={**task.environment, "TEST_SLOWDOWN": str(slowdown)},
             stdin=subprocess.DEVNULL,
             stdout=log_file,
             stderr=log_file,
@@ -125,7 +125,7 @@ class CpuScheduler:
         read_descriptor, write_descriptor = os.pipe()
         if (pid := os.fork()) == 0:
             try:
-                os.write(write_descriptor, supervise_task(task, cpus))
+                os.write(write_descriptor, supervise_task(task, cpus, self._slowdown))
             finally:
                 os._exit(0)
         os.close(write_descriptor)

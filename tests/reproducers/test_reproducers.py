@@ -11,7 +11,7 @@ import pytest
 from harness.paths import BUILD_DIRECTORY, PROJECT_DIRECTORY
 
 CPUS_PER_WORKER = 4
-TIMEOUT_S = 400
+TIMEOUT_S = 1200  # The longest scripts are CPU-bound, and take 2 minutes on a fast machine.
 SKIP_STATUS = 77
 KNOWN_ISSUE_MARKER = "\n# Known issue:"
 SCRIPTS = sorted(

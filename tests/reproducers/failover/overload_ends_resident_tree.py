@@ -10,13 +10,13 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 
-from cluster import IS_CONTROL, LOGIN, Cluster, read_file, run_case, wait_until
+from cluster import IS_CONTROL, LOGIN, Cluster, read_file, restrict_cpus, run_case, wait_until
 
 NODE_COUNT, CPU_COUNT = map(int, os.getenv("OVERLOAD", "400 2").split())
 
 
 def find_bug():
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:CPU_COUNT])
+    restrict_cpus(CPU_COUNT)
     cluster = Cluster(0)
     for attempt in range(4):
         if not IS_CONTROL:  # the control is the same job as a cold launch

@@ -72,6 +72,12 @@ def sleep_until(deadline):
     time.sleep(max(0, deadline - get_time()))
 
 
+def restrict_cpus(cpu_count):
+    """Keeps the capacity of `cpu_count` CPUs: on a slow machine, that takes more of them."""
+    cpu_count = round(cpu_count * float(os.getenv("TEST_SLOWDOWN", "1")))
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cpu_count])
+
+
 def wait_until(condition, timeout, interval=0.02):
     deadline = get_time() + timeout
     while not condition():

@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 
 from harness.processes import find_processes
-from harness.waiting import wait_until
+from harness.waiting import EXIT_TIMEOUT_S, WAIT_TIMEOUT_S, wait_until
 
 
 @dataclass
@@ -52,7 +52,7 @@ class Job:
     def read_stderr(self) -> str:
         return os.fsdecode((self._directory / "stderr").read_bytes())
 
-    def wait_for_output(self, text: str, count: int = 1, timeout_s: float = 30) -> None:
+    def wait_for_output(self, text: str, count: int = 1, timeout_s: float = WAIT_TIMEOUT_S) -> None:
         """Waits until stdout contains `text` at least `count` times."""
 
         def has_output() -> bool:
@@ -64,7 +64,7 @@ class Job:
 
         wait_until(has_output, f"{count} x {text!r} on stdout", timeout_s)
 
-    def wait_for_exit(self, timeout_s: float = 60) -> Result:
+    def wait_for_exit(self, timeout_s: float = EXIT_TIMEOUT_S) -> Result:
         exit_status = self.process.wait(timeout_s)
         duration_s = time.monotonic() - self._start_time
         return Result(exit_status, self.read_stdout(), self.read_stderr(), duration_s)

@@ -5,9 +5,12 @@ neither ancestry nor a name identifies them.
 """
 
 import contextlib
+import functools
 from pathlib import Path
 
 import psutil
+
+from harness.waiting import wait_until
 
 MARKER_VARIABLE = "SYSTEM_TEST_MARKER"
 
@@ -21,6 +24,21 @@ def find_processes(marker_prefix: str) -> list[psutil.Process]:
             if pattern in Path(f"/proc/{pid}/environ").read_bytes():
                 processes.append(psutil.Process(pid))
     return processes
+
+
+def wait_for_idle_threads(process: psutil.Process) -> None:
+    """Returns once each thread has blocked, so a resumed daemon has answered its heartbeats."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        for thread in process.threads():
+            wait_until(
+                functools.partial(is_thread_idle, thread.id), f"thread {thread.id} has blocked"
+            )
+
+
+def is_thread_idle(thread_id: int) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return psutil.Process(thread_id).status() in (psutil.STATUS_SLEEPING, psutil.STATUS_ZOMBIE)
+    return True
 
 
 def kill_processes(marker_prefix: str) -> list[str]:

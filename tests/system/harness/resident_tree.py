@@ -10,7 +10,7 @@ import psutil
 from harness.job import Job, Result
 from harness.paths import BANYAN
 from harness.runner import Runner
-from harness.waiting import wait_until
+from harness.waiting import WAIT_TIMEOUT_S, wait_until
 
 
 class ResidentTree:
@@ -68,7 +68,7 @@ class ResidentTree:
     def list_jobs(self) -> Any:
         return json.loads(self.run_command("jobs", "--json").assert_success().stdout)["jobs"]
 
-    def wait_for_phases(self, *phases: str, timeout_s: float = 30) -> None:
+    def wait_for_phases(self, *phases: str, timeout_s: float = WAIT_TIMEOUT_S) -> None:
         """Waits until the tree's jobs have exactly these phases."""
         wait_until(
             lambda: sorted(job["phase"] for job in self.get_status()["jobs"]) == sorted(phases),

@@ -14,6 +14,7 @@ import psutil
 from harness.job import Job, Result
 from harness.paths import BANYAN
 from harness.processes import MARKER_VARIABLE, find_processes, kill_processes
+from harness.waiting import EXIT_TIMEOUT_S
 
 # The launch promise: no stray process remains after this time.
 STRAY_TIMEOUT_S = 30
@@ -61,7 +62,9 @@ class Runner:
         """Starts `banyan run`. `options` are those of start_command."""
         return self.start_command(BANYAN, "run", *arguments, **options)
 
-    def run_job(self, *arguments: object, timeout_s: float = 60, **options: Any) -> Result:
+    def run_job(
+        self, *arguments: object, timeout_s: float = EXIT_TIMEOUT_S, **options: Any
+    ) -> Result:
         return self.start_job(*arguments, **options).wait_for_exit(timeout_s)
 
     def find_processes(self) -> list[psutil.Process]:

@@ -3,7 +3,7 @@
 import signal
 
 import pytest
-from harness import BUILD_DIRECTORY, scale_repeat_count, wait_until
+from harness import BUILD_DIRECTORY, scale_repeat_count, scale_timeout, wait_until
 
 END_AFTER_INIT = BUILD_DIRECTORY / "tests" / "programs" / "end_after_init"
 
@@ -76,7 +76,9 @@ def test_text_and_status_of_an_abort_arrive_every_time(banyan, exit_code, exit_s
 def test_repeated_launches_leak_nothing(banyan, network, tmp_path):
     loop = f'seq {scale_repeat_count(2000)} | xargs --max-args=1 --max-procs=4 "$@"'
     prefix = [*network.launch_host.prefix, "env", f"TMPDIR={tmp_path}", "sh", "-c", loop, "sh"]
-    banyan.run_job("true", prefix=prefix, cwd=tmp_path, timeout_s=170).assert_success()
+    banyan.run_job(
+        "true", prefix=prefix, cwd=tmp_path, timeout_s=scale_timeout(170)
+    ).assert_success()
     banyan.assert_no_strays(timeout_s=0)
     assert network.launch_host.run_script("ss --no-header --listening --tcp") == ""
     assert not list(tmp_path.iterdir())

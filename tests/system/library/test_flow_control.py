@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from harness import BUILD_DIRECTORY, IS_SANITIZER_BUILD
+from harness import BUILD_DIRECTORY, IS_SANITIZER_BUILD, scale_timeout
 
 PROGRAM = BUILD_DIRECTORY / "tests" / "programs" / "flow_control"
 KIB = 1 << 10
@@ -29,7 +29,7 @@ def start_scenario(banyan, report_path):
 
 
 def assert_bounded_success(job, report_path):
-    job.wait_for_exit(120).assert_success()
+    job.wait_for_exit(scale_timeout(120)).assert_success()
     report = json.loads(report_path.read_text())
     assert report["totals"]["resent_messages"] == 0
     if IS_SANITIZER_BUILD:
@@ -143,7 +143,7 @@ def test_daemon_growth_with_all_windows_full(
     wake_ranks(ranks)
     job.wait_for_output("sleeping", count=2 * rank_count)
     wake_ranks(ranks)
-    job.wait_for_exit(120).assert_success()
+    job.wait_for_exit(scale_timeout(120)).assert_success()
     peak_bytes = json.loads(report_path.read_text())["daemon_maximum"]["peak_memory_bytes"]
     record_property("growth_bytes", peak_bytes - idle_bytes)
     if not IS_SANITIZER_BUILD:
@@ -165,7 +165,7 @@ def test_daemon_growth_with_all_windows_of_many_jobs_full(banyan, report_path, r
     wake_ranks(ranks)
     job.wait_for_output("sleeping", count=2 * rank_count)
     wake_ranks(ranks)
-    job.wait_for_exit(120).assert_success()
+    job.wait_for_exit(scale_timeout(120)).assert_success()
     peak_bytes = json.loads(report_path.read_text())["daemon_maximum"]["peak_memory_bytes"]
     record_property("growth_bytes", peak_bytes - idle_bytes)
     assert 8 * MIB < peak_bytes - idle_bytes < 256 * MIB
@@ -183,7 +183,7 @@ def test_daemon_growth_over_phases_of_different_message_sizes(banyan, report_pat
     job.wait_for_output("sleeping", count=node_count * ranks_per_node)
     idle_bytes = job.find_daemon(node_count - 1).memory_info().rss
     wake_ranks(job.find_ranks().values())
-    job.wait_for_exit(120).assert_success()
+    job.wait_for_exit(scale_timeout(120)).assert_success()
     peak_bytes = json.loads(report_path.read_text())["daemon_maximum"]["peak_memory_bytes"]
     record_property("growth_bytes", peak_bytes - idle_bytes)
     # No single load fills every budget, so the promised 64 MiB must hold with 8 MiB to spare.

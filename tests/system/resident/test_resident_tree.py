@@ -15,6 +15,7 @@ from harness import (
     BUILD_DIRECTORY,
     IS_SANITIZER_BUILD,
     ResidentTree,
+    scale_timeout,
     wait_until,
 )
 
@@ -113,8 +114,7 @@ def test_full_queue_refuses_a_job_until_it_has_room(banyan, tmp_path):
         blocking_job = tree.start_command("run", "no-such-program")
         tree.wait_for_phases("running", "queued")
         members = tree.start_command("run", "-n", 16382, "--members", 16382, "touch", "ran")
-        timeout_s = 120 if IS_SANITIZER_BUILD else 30  # TSan makes the submission 20 times as slow.
-        tree.wait_for_phases("running", *["queued"] * 16383, timeout_s=timeout_s)
+        tree.wait_for_phases("running", *["queued"] * 16383, timeout_s=scale_timeout(40))
         result = tree.run_command("run", "-n", 2, "--members", 2, "touch", "ran")
         result.assert_failure(125, "queue is full", "16383 of 16384")
         tree.wait_for_phases("running", *["queued"] * 16383)

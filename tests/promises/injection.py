@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 
 import psutil
 from fault_log import Fault, Kind
-from harness import Namespace, wait_until
+from harness import Namespace, wait_for_idle_threads, wait_until
 from scenario import ROOT, Scenario, has_exited
 
 PAUSE_S = 3
@@ -69,6 +69,14 @@ def pause_daemons(scenario: Scenario, nodes: Sequence[int]) -> None:
     fault = freeze_daemons(scenario, nodes)
     sleep_until(fault.start_time + PAUSE_S)
     resume_processes([scenario.daemons[node] for node in nodes], fault)
+
+
+def sleep_between_pauses(scenario: Scenario, nodes: Sequence[int], duration_s: float) -> None:
+    """The fault model requires an answer between two pauses, so the daemons must have run."""
+    end_time = time.time() + duration_s
+    for node in nodes:
+        wait_for_idle_threads(scenario.daemons[node])
+    sleep_until(end_time)
 
 
 def count_dropped_packets(host: Namespace) -> int:

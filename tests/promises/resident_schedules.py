@@ -13,6 +13,7 @@ from injection import (
     freeze_daemons,
     partition_nodes,
     pause_daemons,
+    sleep_between_pauses,
 )
 from random_schedules import CLIENT_NODE, draw_nodes, fail_root, freeze_root, sleep_randomly
 from resident_scenario import ResidentScenario, assert_single_root
@@ -198,7 +199,7 @@ def test_repeated_pauses_outlast_no_lease(scenario):
     nodes = draw_nodes(scenario, 4)
     for _ in range(4):
         pause_daemons(scenario, nodes)
-        time.sleep(scenario.random.uniform(0.1, 0.3))
+        sleep_between_pauses(scenario, nodes, scenario.random.uniform(0.1, 0.3))
     pause_daemons(scenario, [ROOT])
     wait_for_new_fence(scenario)
     assert scenario.finish_job().report["totals"]["resent_messages"] == 0

@@ -11,7 +11,16 @@ import psutil
 from check_promises import find_violations, format_result, read_evidence
 from evidence import Evidence
 from fault_log import Fault, write_fault_log
-from harness import BUILD_DIRECTORY, Job, MockSsh, Namespace, Network, Runner, wait_until
+from harness import (
+    BUILD_DIRECTORY,
+    Job,
+    MockSsh,
+    Namespace,
+    Network,
+    Runner,
+    scale_timeout,
+    wait_until,
+)
 from rank_sets import parse_ranges
 from records import (
     LARGE,
@@ -51,6 +60,23 @@ def has_exited(process: psutil.Process) -> bool:
         if process.is_running():
             return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
     return True
+
+
+def is_stopped(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_STOPPED
+    return False
+
+
+def read_heartbeat_wait_s(daemon: psutil.Process) -> float:
+    """Returns the longest total wait for a CPU among the threads other than the main one."""
+    wait_times_ns = [0]
+    with contextlib.suppress(OSError, psutil.NoSuchProcess):
+        for thread in daemon.threads():
+            if thread.id != daemon.pid:
+                fields = Path(f"/proc/{daemon.pid}/task/{thread.id}/schedstat").read_text().split()
+                wait_times_ns.append(int(fields[1]))
+    return max(wait_times_ns) / 1e9
 
 
 class Scenario:
@@ -158,7 +184,7 @@ class Scenario:
             assert self.job.process.poll() is None, self.job.read_stderr()
             return len(find_record_files(self.directory)) >= self.node_count * self.ranks_per_node
 
-        wait_until(has_started, "every rank starts", timeout_s=60)
+        wait_until(has_started, "every rank starts", scale_timeout(60))
         histories = {path: read_history(path) for path in find_record_files(self.directory)}
         self._followers = {
             history.rank: RecordFollower(path) for path, history in histories.items()
@@ -268,13 +294,24 @@ class Scenario:
         return wait_until(find_dead_nodes, f"one of the nodes {sorted(nodes)} is in the dead set")
 
     def wait_for_termination(self, ranks: Iterable[int]) -> dict[int, float]:
-        """Returns when each process last existed; a blocked rank records nothing."""
-        last_times = {}
+        """Returns when each process last existed; a blocked rank records nothing.
+
+        The fault model defers the kill of a stopped rank by its daemon's wait for a CPU. That wait
+        is subtracted, but only from the time after the rank was last seen running.
+        """
+        last_times: dict[int, float] = {}
+        deferrals_s: dict[int, float] = {}
         running_ranks = list(ranks)
         end_time = time.time() + TERMINATION_TIMEOUT_S
         while running_ranks and (poll_time := time.time()) < end_time:
             running_ranks = [rank for rank in running_ranks if not has_exited(self.ranks[rank])]
-            last_times |= dict.fromkeys(running_ranks, poll_time)
+            for rank in running_ranks:
+                deferral_s = 0.0
+                if is_stopped(self.ranks[rank]):
+                    wait_s = read_heartbeat_wait_s(self.daemons[rank // self.ranks_per_node])
+                    deferral_s = max(wait_s, deferrals_s.get(rank, 0))  # The daemon exits first.
+                deferrals_s[rank] = deferral_s
+                last_times[rank] = max(poll_time - deferral_s, last_times.get(rank, 0))
             time.sleep(0.05)
         return last_times
 

@@ -17,6 +17,7 @@ from injection import (
     pause_daemons,
     restore_network,
     resume_processes,
+    sleep_between_pauses,
     stop_processes,
 )
 from records import Event, Status
@@ -238,7 +239,7 @@ def test_repeated_pauses(new_scenario, target):
     }[target]
     for _ in range(3):
         pause_daemons(new_scenario, nodes)
-        time.sleep(0.5)
+        sleep_between_pauses(new_scenario, nodes, 0.5)
     time.sleep(3)
     assert new_scenario.finish_job().report["totals"]["resent_messages"] == 0
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from harness import BUILD_DIRECTORY, ResidentTree, wait_until
+from harness import BUILD_DIRECTORY, ResidentTree, scale_timeout, wait_for_idle_threads, wait_until
 
 OBSERVER = BUILD_DIRECTORY / "tests/programs/failure_observer"
 SPINNING_RANK = BUILD_DIRECTORY / "tests/programs/spinning_rank"
@@ -100,6 +100,7 @@ def test_pauses_of_3_s_cause_no_death(local_job):
         process.suspend()
         time.sleep(3)
         process.resume()
+        wait_for_idle_threads(process)
         time.sleep(0.3)
     local_job.assert_no_death()
 
@@ -204,7 +205,8 @@ def test_rejected_links_cause_no_death(network, networked_job, answer):
 def test_512_ranks_that_spin_on_one_core_during_a_large_fence_cause_no_death(banyan):
     core = max(os.sched_getaffinity(0))
     arguments = ["--local-nodes=8", "--ppn=64", SPINNING_RANK, 15, 2**16]
-    banyan.run_job(*arguments, prefix=["taskset", "-c", core], timeout_s=110).assert_success()
+    job = banyan.start_job(*arguments, prefix=["taskset", "-c", core])
+    job.wait_for_exit(scale_timeout(110)).assert_success()
 
 
 def test_launch_timeout_names_a_daemon_that_is_frozen_at_the_commit(

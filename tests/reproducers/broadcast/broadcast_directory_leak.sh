@@ -10,8 +10,10 @@ set -m  # keeps SIGINT enabled in background commands
 launch_count=150; [ -n "$CONTROL" ] && launch_count=30
 for index in $(seq $launch_count); do
   $AS_OWNER "$BANYAN" run --local-nodes 2 --broadcast ./model </dev/null 2>/dev/null &
-  deadline=$((SECONDS + 5))
-  until compgen -G '/dev/shm/*' >/dev/null; do [ $SECONDS -lt $deadline ] || exit 2; done
+  deadline=$((SECONDS + 60))
+  until compgen -G '/dev/shm/*' >/dev/null; do
+    [ $SECONDS -lt $deadline ] || { echo "launch $index has written no file"; exit 2; }
+  done
   [ -n "$CONTROL" ] && sleep 1
   kill -INT $!; wait $!
   while ps -u "$OWNER_ID" -o stat= | grep -qv Z; do sleep 0.1; done

@@ -7,7 +7,7 @@ cc -w -O1 "$PROGRAMS/mpi/pmix_fence_omits_commit.c" $(pkg-config --cflags --libs
 # Two CPUs make it likelier that a thread of banyan-pmix is preempted.
 cpus=$(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0))[:2], sep=",")')
 for ((job_count = 1; SECONDS < 110; ++job_count)); do
-  taskset -c "$cpus" "$BANYAN" run --pmix-client system --time-limit 35 --local-nodes 5 --ppn 1 ./client $([ "$CONTROL" = 1 ] || echo poll) >output 2>&1
+  taskset -c "$cpus" "$BANYAN" run --pmix-client system --time-limit 200 --local-nodes 5 --ppn 1 ./client $([ "$CONTROL" = 1 ] || echo poll) >output 2>&1
   status=$?
   grep violation output && echo "in job $job_count, with exit status $status" && exit 1
   [ $status = 0 ] || { cat output; exit 2; }

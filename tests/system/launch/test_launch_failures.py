@@ -31,9 +31,10 @@ def start_job(banyan, mock_ssh):
 
 @pytest.fixture
 def stalled_job(mock_ssh, start_job, tmp_path):
-    """A launch in which the root's ssh to n0, and n5's to n6, wait for the file `resume`."""
+    """A launch in which the root's ssh to n0, and n5's to n6, wait for a file `resume.HOST`."""
     for host in ("n0", "n6"):
-        mock_ssh.set_login_script(host, f"until [ -e {tmp_path}/resume ]; do sleep 0.05; done")
+        script = f"until [ -e {tmp_path}/resume.{host} ]; do sleep 0.05; done"
+        mock_ssh.set_login_script(host, script)
     mock_ssh.set_login_script("n5", "export TEST_HOST=n5")
     job = start_job("--launch-timeout", "600s")
     wait_until(lambda: len(mock_ssh.get_contacted_hosts()) == 7, "every spawn has begun")
@@ -142,8 +143,10 @@ def test_daemon_refuses_input_that_is_not_a_ticket(banyan):
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
-def test_interior_daemon_fails_before_the_commit(stalled_job, fault):
+def test_interior_daemon_fails_before_the_commit(stalled_job, tmp_path, fault):
     wait_until(lambda: find_interior_daemon(stalled_job), "n5 has a daemon").send_signal(fault)
+    if fault == signal.SIGSTOP:  # The warning's 4 s must not begin long before n5's silence.
+        (tmp_path / "resume.n0").touch()
     result = stalled_job.wait_for_exit(30)
     if fault == signal.SIGSTOP:
         assert "n5" in remove_stall_warning(result)
@@ -176,7 +179,8 @@ def test_pauses_before_the_commit_are_tolerated(stalled_job, tmp_path):
         process.suspend()
         time.sleep(3)
         process.resume()
-    (tmp_path / "resume").touch()
+    for host in ("n0", "n6"):
+        (tmp_path / f"resume.{host}").touch()
     assert stalled_job.wait_for_exit().assert_success().get_sorted_lines() == ALL_RANKS
 
 

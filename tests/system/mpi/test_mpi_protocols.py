@@ -348,7 +348,8 @@ def stall_threads(process):
     """Stops the threads as a debugger does, so that SIGCONT has no effect."""
     ptrace_detach, ptrace_seize, ptrace_interrupt, wait_all_threads = 17, 0x4206, 0x4207, 1 << 30
     ptrace = ctypes.CDLL(None).ptrace
-    thread_ids = [thread.id for thread in process.threads()]
+    # The main thread is reaped last, because waitpid blocks on it while others are unreaped.
+    thread_ids = [process.pid, *({thread.id for thread in process.threads()} - {process.pid})]
     for thread_id in thread_ids:
         assert ptrace(ptrace_seize, thread_id, None, None) == 0
         assert ptrace(ptrace_interrupt, thread_id, None, None) == 0

@@ -210,6 +210,8 @@ def test_log_is_bounded(tree):
         with path.open("a") as log:
             log.write(old_line * ((4 << 20) // len(old_line)))
         tree.run_command("run", "true").assert_success()
+        # `run` waits at most 4 s for the log's writer, which reads the old lines first.
+        wait_until(lambda: not path.exists() or path.stat().st_size < 1 << 20, "the log is rotated")
         assert len(read_events(tree, "old")) == 1
     assert sum(file.stat().st_size for file in tree.directory.glob("tree.log*")) < (4 << 20) + 9999
     assert len(read_events(tree, "job_finished")) >= 1

@@ -142,6 +142,7 @@ Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_c
                      LaunchCallbacks callbacks)
     : scheduler_(std::make_unique<net::AsioScheduler>(main_context)) {
   net::NetworkOptions options = make_network_options(*ticket.options, ticket.key);
+  options.incarnation = make_daemon_incarnation(ticket, options.incarnation);
   options.own_host_names = list_own_host_names(ticket);
   network_ = create_network(main_context, monitor_context, options, std::move(sockets.services));
   spawner_ = create_spawner(main_context, *scheduler_, *ticket.options, ticket.host, {});

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "core/launch/launch_ports.hpp"
+#include "core/launch/daemon_launch.hpp"
 #include "support/simulated_network.hpp"
 
 namespace banyan::test {
@@ -33,7 +33,9 @@ class SimulatedSpawner final : public Spawner {
     const SpawnBehavior behavior = hosts_.choose_behavior(process_.get_index(), ticket);
     timers_.emplace_back(hosts_.network.get_scheduler()).start(behavior.latency, [=, this] {
       for (uint32_t index = 0; index < behavior.process_count && process_.is_alive(); ++index) {
-        hosts_.run_daemon(hosts_.network.add_process(), ticket);
+        SimulatedProcess& daemon = hosts_.network.add_process();
+        daemon.set_incarnation(make_daemon_incarnation(ticket, daemon.get_incarnation()));
+        hosts_.run_daemon(daemon, ticket);
       }
     });
     if (behavior.failure.empty()) return;

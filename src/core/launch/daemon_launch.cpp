@@ -30,6 +30,7 @@ DaemonLaunch::DaemonLaunch(const LaunchPorts& ports, const NodeEntry& self,
       callbacks_(std::move(callbacks)),
       slot_(ticket.slot),
       incarnation_(self.incarnation),
+      port_(self.endpoint.port),
       parent_endpoint_(*ticket.parent_endpoint),
       parent_incarnation_(ticket.parent_incarnation),
       callback_timer_(ports.scheduler),
@@ -92,7 +93,7 @@ void DaemonLaunch::on_link_closed(LinkId link, CloseReason reason, const std::st
     parent_silent_tick_count_ = 0;
     const Duration backoff =
         std::min(kMinCallbackBackoff * (1 << callback_retry_count_++), kMaxCallbackBackoff);
-    // Incarnations are random, so siblings retry at different times.
+    // Incarnations end in random bits, so siblings retry at different times.
     callback_timer_.start(backoff + Duration(incarnation_ % backoff.count()),
                           [this] { send_callback(); });
     return;
@@ -180,7 +181,8 @@ void DaemonLaunch::handle_commit(const Frame& frame) {
     return;
   }
   const auto self = table->find_node(incarnation_);
-  if (!self) {
+  // Two daemons of one slot may draw the same incarnation, but cannot listen on the same port.
+  if (!self || table->get_entry(*self).endpoint.port != port_) {
     fail_launch("this daemon is not in the node table");
     return;
   }

@@ -4,8 +4,14 @@
 #include <set>
 
 #include "core/launch/spawn_tree.hpp"
+#include "core/topology/incarnation.hpp"
 
 namespace banyan {
+
+// The incarnation of a daemon that has read `ticket`.
+inline uint64_t make_daemon_incarnation(const wire::TicketT& ticket, uint64_t random_bits) {
+  return make_incarnation(ticket.first_incarnation_prefix + ticket.slot, random_bits);
+}
 
 class DaemonLaunch final : public SpawnTree {
  public:
@@ -35,6 +41,7 @@ class DaemonLaunch final : public SpawnTree {
   LaunchCallbacks callbacks_;
   SlotIndex slot_;
   uint64_t incarnation_;
+  uint16_t port_;
   Endpoint parent_endpoint_;
   uint64_t parent_incarnation_;
   Frame callback_frame_;

@@ -8,6 +8,7 @@
 
 #include "core/launch/failure_message.hpp"
 #include "core/launch/host_name.hpp"
+#include "core/topology/incarnation.hpp"
 #include "core/topology/job_map.hpp"
 
 namespace banyan {
@@ -25,8 +26,9 @@ constexpr std::chrono::seconds kStallWarningDelay{4};
 constexpr std::chrono::milliseconds kFailureCollectionTimeout{500};
 
 wire::TicketT make_ticket_template(const wire::TreeOptionsT& options,
-                                   const std::vector<uint8_t>& key) {
+                                   const std::vector<uint8_t>& key, uint64_t root_incarnation) {
   wire::TicketT ticket;
+  ticket.first_incarnation_prefix = get_incarnation_prefix(root_incarnation) + 1;
   ticket.version = BANYAN_VERSION;
   ticket.key = key;
   ticket.options = std::make_unique<wire::TreeOptionsT>(options);
@@ -38,7 +40,7 @@ wire::TicketT make_ticket_template(const wire::TreeOptionsT& options,
 RootLaunch::RootLaunch(const LaunchPorts& ports, const NodeEntry& self,
                        const wire::TreeSpecT& tree_spec, const std::vector<uint8_t>& key,
                        LaunchCallbacks callbacks)
-    : SpawnTree(ports, self, make_ticket_template(*tree_spec.options, key)),
+    : SpawnTree(ports, self, make_ticket_template(*tree_spec.options, key, self.incarnation)),
       self_(self),
       callbacks_(std::move(callbacks)),
       slot_count_(static_cast<uint32_t>(tree_spec.hosts.size())),

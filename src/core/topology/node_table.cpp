@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "core/topology/incarnation.hpp"
 #include "wire/struct_span.hpp"
 
 namespace banyan {
@@ -21,7 +22,12 @@ bool is_same_machine(const NodeEntry& left, const NodeEntry& right) {
 // `previous_entry` is the last one of `columns`, or null to begin a run.
 void append_entry(wire::NodeColumnsT& columns, const NodeEntry& entry,
                   const NodeEntry* previous_entry) {
-  columns.incarnations.push_back(entry.incarnation);
+  const uint64_t prefix = get_incarnation_prefix(entry.incarnation);
+  if (previous_entry == nullptr ||
+      prefix != get_incarnation_prefix(previous_entry->incarnation) + 1) {
+    columns.prefix_runs.emplace_back(prefix, columns.ports.size());
+  }
+  columns.incarnation_suffixes.push_back(static_cast<uint16_t>(entry.incarnation));
   columns.ports.push_back(entry.endpoint.port);
   if (previous_entry != nullptr && is_same_machine(*previous_entry, entry)) {
     columns.runs.pop_back();
@@ -110,7 +116,7 @@ NodeEntry NodeTable::get_entry(NodeIndex node) const {
   if (!found_index) return {.machine_index = kOmittedMachineIndex};
   const uint32_t entry_index = *found_index;
   const size_t run_index = find_run_index(entry_index);
-  NodeEntry entry{.incarnation = columns_->incarnations()->Get(entry_index),
+  NodeEntry entry{.incarnation = get_incarnation(entry_index),
                   .machine_index = runs_[run_index].machine_index()};
   entry.endpoint.port = columns_->ports()->Get(entry_index);
   const uint32_t first_address = run_index == 0 ? 0 : runs_[run_index - 1].address_end();
@@ -127,12 +133,23 @@ uint32_t NodeTable::get_machine_index(NodeIndex node) const {
 }
 
 std::optional<NodeIndex> NodeTable::find_node(uint64_t incarnation) const {
-  const std::span incarnations(columns_->incarnations()->data(), root_entry_index_);
-  const auto entry = std::ranges::find(incarnations, incarnation);
-  if (entry == incarnations.end()) return std::nullopt;
-  const auto entry_index = static_cast<uint32_t>(entry - incarnations.begin());
-  const auto gap = std::ranges::upper_bound(gaps_, entry_index, {}, &wire::NodeGap::entry_index);
-  return gap == gaps_.begin() ? entry_index : entry_index + gap[-1].node() - gap[-1].entry_index();
+  for (const wire::PrefixRun& run : as_span(*columns_->prefix_runs())) {
+    const uint64_t offset = get_incarnation_prefix(incarnation) - run.first_prefix();
+    if (offset >= root_entry_index_ - run.first_entry_index()) continue;
+    const auto index = static_cast<uint32_t>(run.first_entry_index() + offset);
+    if (get_incarnation(index) != incarnation) continue;
+    const auto gap = std::ranges::upper_bound(gaps_, index, {}, &wire::NodeGap::entry_index);
+    return gap == gaps_.begin() ? index : index + gap[-1].node() - gap[-1].entry_index();
+  }
+  return std::nullopt;
+}
+
+uint64_t NodeTable::get_incarnation(uint32_t entry_index) const {
+  const auto runs = as_span(*columns_->prefix_runs());
+  const wire::PrefixRun& run =
+      std::ranges::upper_bound(runs, entry_index, {}, &wire::PrefixRun::first_entry_index)[-1];
+  return make_incarnation(run.first_prefix() + (entry_index - run.first_entry_index()),
+                          columns_->incarnation_suffixes()->Get(entry_index));
 }
 
 bool NodeTable::is_consistent() const {
@@ -144,8 +161,14 @@ bool NodeTable::is_consistent() const {
     return words->size() == 0 ||
            reinterpret_cast<uintptr_t>(words->Data()) % alignof(uint64_t) == 0;
   };
-  if (!is_aligned(columns_->incarnations()) || !is_aligned(columns_->addresses())) return false;
+  if (!is_aligned(columns_->prefix_runs()) || !is_aligned(columns_->addresses())) return false;
   const uint32_t entry_count = columns_->ports()->size();
+  const auto prefix_runs = as_span(*columns_->prefix_runs());
+  if (prefix_runs.empty() || prefix_runs.front().first_entry_index() != 0 ||
+      prefix_runs.back().first_entry_index() >= entry_count ||
+      !std::ranges::is_sorted(prefix_runs, {}, &wire::PrefixRun::first_entry_index)) {
+    return false;
+  }
   wire::NodeGap previous_gap;
   for (const wire::NodeGap& gap : gaps_) {
     if (gap.entry_index() < previous_gap.entry_index() || gap.entry_index() >= root_entry_index_ ||
@@ -157,7 +180,7 @@ bool NodeTable::is_consistent() const {
   }
   return get_radix() >= 2 && entry_count != 0 &&
          columns_->added_node_count() < std::max(node_count_, 1U) &&
-         columns_->incarnations()->size() == entry_count && !runs_.empty() &&
+         columns_->incarnation_suffixes()->size() == entry_count && !runs_.empty() &&
          runs_.back().entry_end() == entry_count &&
          runs_.back().address_end() == columns_->addresses()->size() &&
          std::ranges::adjacent_find(runs_, is_decreasing) == runs_.end();

@@ -14,13 +14,13 @@ namespace banyan {
 
 struct NodeEntry {
   Endpoint endpoint;
-  uint64_t incarnation = 0;  // random, per process
+  uint64_t incarnation = 0;  // see incarnation.hpp
   // Nodes that were started with the same host name have the same machine_index.
   uint32_t machine_index = 0;
 };
 
 // The result of the launch's commit phase: identical on every daemon, and extended only by joins.
-// It is read in its wire encoding: 10 bytes per node, plus the addresses once per run of nodes on
+// It is read in its wire encoding: 4 bytes per node, plus the addresses once per run of nodes on
 // one machine. A join omits the entries of dead nodes, so the size follows the live ones.
 class NodeTable {
  public:
@@ -47,7 +47,7 @@ class NodeTable {
   // An omitted node has no address, and is on no other node's machine.
   NodeEntry get_entry(NodeIndex node) const;
   uint32_t get_machine_index(NodeIndex node) const;
-  // Linear in the node count. Does not find the root.
+  // Does not find the root.
   std::optional<NodeIndex> find_node(uint64_t incarnation) const;
   // The number of nodes on the machine of `node`, itself included.
   uint32_t count_machine_nodes(NodeIndex node, const IndexSet& ignored_nodes = {}) const;
@@ -59,6 +59,7 @@ class NodeTable {
   explicit NodeTable(Frame frame);
 
   bool is_consistent() const;
+  uint64_t get_incarnation(uint32_t entry_index) const;
   uint32_t count_entries_below(NodeIndex node) const;
   std::optional<uint32_t> find_entry_index(NodeIndex node) const;
   size_t find_run_index(uint32_t entry_index) const;

@@ -314,6 +314,26 @@ TEST(Launch, DoubledSpawnsAreDismissedWithoutAStarterFailure) {
   EXPECT_EQ(std::ranges::count(cluster.processes, true, &LaunchProcess::has_called_back), 100);
 }
 
+TEST(Launch, DoubledSpawnsWithEqualIncarnationsJoinOnce) {
+  Cluster cluster(50);
+  cluster.default_behavior.process_count = 2;
+  cluster.hosts.run_daemon = [run_daemon = cluster.hosts.run_daemon](SimulatedProcess& process,
+                                                                     const wire::TicketT& ticket) {
+    process.set_incarnation(make_daemon_incarnation(ticket, /*random_bits=*/7));
+    run_daemon(process, ticket);
+  };
+  cluster.launch_and_run_for(1s);
+  cluster.expect_committed();
+}
+
+TEST(Launch, TableStoresNoIncarnationPrefixPerNode) {
+  Cluster cluster(50);
+  cluster.launch_and_run_for(1s);
+  cluster.expect_committed();
+  const Frame& frame = cluster.get_root().root_table->get_frame();
+  EXPECT_EQ(get_header<wire::NodeColumns>(frame)->prefix_runs()->size(), 2U);  // one is the root's
+}
+
 TEST(Launch, RefusedSpawnNamesTheHostAndCause) {
   for (SlotIndex slot = 0; slot < 20; ++slot) {
     for (const bool is_ssh : {false, true}) {

@@ -5,13 +5,15 @@
 #include <rapidcheck/gtest.h>
 
 #include "core/base/host_list_encoding.hpp"
+#include "core/topology/incarnation.hpp"
 #include "wire/launch_generated.h"
 
 namespace banyan {
 namespace {
 
 NodeEntry make_entry(uint32_t index, uint32_t machine_index) {
-  NodeEntry entry{.incarnation = 1000 + index, .machine_index = machine_index};
+  NodeEntry entry{.incarnation = make_incarnation(1000 + index, 7919 * index),
+                  .machine_index = machine_index};
   entry.endpoint.port = 20000 + index;
   for (uint32_t address = 0; address <= machine_index % 3; ++address) {
     entry.endpoint.addresses.emplace_back(address, machine_index);
@@ -61,6 +63,11 @@ TEST(NodeTable, EncodingPreservesEveryEntry) {
   for (const uint32_t nodes_per_machine : {1, 3, 50}) {
     std::vector<NodeEntry> entries = make_entries(50, nodes_per_machine);
     entries[7].endpoint.addresses.emplace_back(9, 9);
+    // A spare, an earlier daemon of the slot of node 20, and a prefix that wraps around.
+    entries[11].incarnation = make_incarnation(1060, 1);
+    entries[12].incarnation = make_incarnation(1020, 1);
+    entries[30].incarnation = UINT64_MAX;
+    entries[31].incarnation = make_incarnation(0, 1);
     const auto table = NodeTable::from_frame(NodeTable(4, kRootEntry, entries).get_frame()).value();
     EXPECT_EQ(table.get_radix(), 4U);
     EXPECT_EQ(table.get_node_count(), 50U);
@@ -71,6 +78,8 @@ TEST(NodeTable, EncodingPreservesEveryEntry) {
       EXPECT_EQ(table.find_node(entries[node].incarnation), node);
     }
     EXPECT_FALSE(table.find_node(kRootEntry.incarnation));
+    EXPECT_FALSE(table.find_node(entries[5].incarnation ^ 1));
+    EXPECT_FALSE(table.find_node(make_entry(11, 0).incarnation));
     EXPECT_THROW(table.get_entry(50), std::out_of_range);
   }
 }
@@ -122,7 +131,7 @@ TEST(NodeTable, SizeDoesNotGrowWithReplacedNodes) {
 
 TEST(NodeTable, StoresAddressesOncePerMachine) {
   const NodeTable table(16, kRootEntry, make_entries(2000, 8));
-  EXPECT_LE(get_encoded_size(table.get_frame()), 2000U * 16);
+  EXPECT_LE(get_encoded_size(table.get_frame()), 2000U * 10);
 }
 
 TEST(NodeTable, RejectsInconsistentColumns) {
@@ -135,6 +144,9 @@ TEST(NodeTable, RejectsInconsistentColumns) {
   EXPECT_FALSE(decode_modified([](auto& columns) { columns = {}; }));
   EXPECT_FALSE(decode_modified([](auto& columns) { columns.ports.pop_back(); }));
   EXPECT_FALSE(decode_modified([](auto& columns) { columns.runs.pop_back(); }));
+  EXPECT_FALSE(decode_modified([](auto& columns) { columns.incarnation_suffixes.pop_back(); }));
+  EXPECT_FALSE(decode_modified([](auto& columns) { columns.prefix_runs = {{1, 1}}; }));
+  EXPECT_FALSE(decode_modified([](auto& columns) { columns.prefix_runs = {{1, 0}, {5, 10}}; }));
   EXPECT_FALSE(decode_modified([](auto& columns) { columns.addresses.pop_back(); }));
   EXPECT_FALSE(decode_modified([](auto& columns) { columns.runs[0] = {2, UINT32_MAX, 0}; }));
   EXPECT_FALSE(decode_modified([](auto& columns) { columns.gaps = {{9, 20}}; }));

@@ -2,10 +2,14 @@
 // may stream have one.
 //
 //   daemon  sets expected_count to the number of ranks that will probably miss soon, and polls
-//   rank    unless it is the last of those, writes its request into its empty slot, decrements
-//           expected_count and sleeps. Otherwise it sends a Fetch request (rank.fbs)
+//   rank    writes its request into its empty slot, decrements expected_count and sleeps. It sends
+//           a Fetch request (rank.fbs) instead if it is the last of the expected ranks, or the
+//           first to miss after all woken ranks have resumed
 //   daemon  reads the slots at that request or at its next poll, fetches the owners' records,
 //           empties the slots, and wakes up to 32 ranks with one system call
+//
+// A woken rank that still waits for a CPU is in unresumed_count. Polls read nothing until that is
+// 0, so a node's requests stay in one batch however overloaded its machine is.
 //
 // The mailbox carries no status. A rank that finds the owner still stale afterwards, for whatever
 // reason, sends a Fetch request. The daemon reads the slots once more after it has cleared
@@ -39,19 +43,28 @@ struct FetchMailbox {
     std::atomic<uint32_t>& slot = slots[local_rank];
     uint32_t empty_word = 0;
     uint32_t request_word = (owner + 1) | kGroupWaitBit;
-    if (expected_count <= 1 || !slot.compare_exchange_strong(empty_word, request_word)) return;
-    uint32_t count = expected_count;
-    while (count > 1 && !expected_count.compare_exchange_weak(count, count - 1)) {
+    if (expected_count <= 1) return;
+    if (unresumed_count == 0 && awaits_notification.exchange(0) != 0) {
+      decrement_above(expected_count, 1);
+      return;
     }
-    if (count > 1) wait_for_completion(local_rank, request_word);
-    slot.compare_exchange_strong(request_word, 0);
+    if (!slot.compare_exchange_strong(empty_word, request_word)) return;
+    if (decrement_above(expected_count, 1)) wait_for_completion(local_rank, request_word);
+    if (!slot.compare_exchange_strong(request_word, 0)) decrement_above(unresumed_count, 0);
   }
 
   // Returns whether the rank needs wake_group. Does nothing if it has withdrawn the request.
   bool complete_fetch(uint32_t local_rank, uint32_t request_word) {
-    if (!slots[local_rank].compare_exchange_strong(request_word, 0)) return false;
-    if ((request_word & kGroupWaitBit) != 0) return true;
-    syscall(SYS_futex, &slots[local_rank], FUTEX_WAKE, INT32_MAX);
+    std::atomic<uint32_t>& slot = slots[local_rank];
+    if ((request_word & kGroupWaitBit) == 0) {
+      if (slot.compare_exchange_strong(request_word, 0)) {
+        syscall(SYS_futex, &slot, FUTEX_WAKE, INT32_MAX);
+      }
+      return false;
+    }
+    ++unresumed_count;
+    if (slot.compare_exchange_strong(request_word, 0)) return true;
+    decrement_above(unresumed_count, 0);
     return false;
   }
 
@@ -65,10 +78,21 @@ struct FetchMailbox {
   std::atomic<uint32_t> expected_count;
   std::array<std::atomic<uint32_t>, kSlotCount> slots;  // by local rank
   std::array<std::atomic<uint32_t>, kSlotCount / kSlotsPerGroup> wake_counts;
+  // Only hints: the daemon resets them if a rank that it has woken does not resume.
+  std::atomic<uint32_t> unresumed_count;
+  std::atomic<uint32_t> awaits_notification;  // 0 or 1
 
  private:
   // Bounds a get if the daemon is lost or the mailbox is corrupt.
   static constexpr time_t kWaitTimeoutS = 1;
+
+  // Returns false, with no effect, if `counter` is at most `minimum`.
+  static bool decrement_above(std::atomic<uint32_t>& counter, uint32_t minimum) {
+    uint32_t count = counter;
+    while (count > minimum && !counter.compare_exchange_weak(count, count - 1)) {
+    }
+    return count > minimum;
+  }
 
   void wait_for_completion(uint32_t local_rank, uint32_t request_word) {
     std::atomic<uint32_t>& wake_count = wake_counts[local_rank / kSlotsPerGroup];

@@ -15,6 +15,9 @@ constexpr Duration kMinLatency = 200us;
 constexpr Duration kInitialLatency = 2ms;
 constexpr Duration kMaxLatency = 16ms;
 constexpr int kLatencySampleCount = 32;
+// Bounds the time for which a rank that is stopped or starved delays the requests of the others.
+constexpr Duration kMaxResumeDelay = 48ms;
+constexpr int kResumeDelaySampleCount = 4;
 // Concurrent misses after this long without any start a burst, which all ranks probably join.
 constexpr Duration kMinBurstGap = 100ms;
 
@@ -64,7 +67,11 @@ void FetchServer::fetch_rank(Rank reader, Rank owner, FetchCompletion completion
     completion(status);
   });
   if (poll_timer_.is_pending()) {
-    if (mailbox_->expected_count <= 1) stop_polling();
+    if (mailbox_->expected_count <= 1) {
+      stop_polling();
+    } else if (mailbox_->unresumed_count == 0) {
+      read_slots();
+    }
   } else if (pending_count_ == 2 && local_ranks_.size() > pending_count_ &&
              scheduler_.get_time() - last_wake_time_ >= kMinBurstGap) {
     start_polling(static_cast<uint32_t>(local_ranks_.size()) - pending_count_);
@@ -78,6 +85,8 @@ void FetchServer::wake_ranks() {
   const uint32_t expected_count = awaited_count + std::exchange(completed_count_, 0);
   if (expected_count > 1) {
     start_polling(expected_count);
+    mailbox_->awaits_notification = 1;
+    if (!first_wake_time_) first_wake_time_ = last_wake_time_;
   } else if (poll_timer_.is_pending()) {
     stop_polling();
   }
@@ -100,10 +109,18 @@ void FetchServer::stop_polling() {
 }
 
 void FetchServer::schedule_poll() {
-  poll_timer_.start(mean_latency_ / kPollsPerLatency, [this] { poll_mailbox(); });
+  poll_timer_.start(std::max(mean_latency_ / kPollsPerLatency, mean_resume_delay_ / 2),
+                    [this] { poll_mailbox(); });
 }
 
 void FetchServer::poll_mailbox() {
+  if (first_wake_time_ && mailbox_->unresumed_count != 0) {
+    if (scheduler_.get_time() - *first_wake_time_ < kMaxResumeDelay) {
+      schedule_poll();
+      return;
+    }
+    mailbox_->unresumed_count = 0;
+  }
   has_polled_ = true;
   empty_poll_count_ = read_slots() ? 0 : empty_poll_count_ + 1;
   if (empty_poll_count_ < kPollsPerLatency) {
@@ -114,6 +131,10 @@ void FetchServer::poll_mailbox() {
 }
 
 bool FetchServer::read_slots() {
+  if (const auto wake_time = std::exchange(first_wake_time_, std::nullopt)) {
+    const Duration delay = std::min(scheduler_.get_time() - *wake_time, kMaxResumeDelay);
+    mean_resume_delay_ += (delay - mean_resume_delay_) / kResumeDelaySampleCount;
+  }
   bool has_found_request = false;
   for (uint32_t index = 0; index < local_ranks_.size(); ++index) {
     const uint32_t word = mailbox_->slots[index];

@@ -48,6 +48,8 @@ class FetchServer final : public std::enable_shared_from_this<FetchServer> {
   uint32_t empty_poll_count_ = 0;
   bool has_polled_ = false;  // since the last start_polling
   TimePoint last_wake_time_;
+  std::optional<TimePoint> first_wake_time_;  // since the last read_slots
+  Duration mean_resume_delay_{};
   Duration mean_latency_;
   Timer wake_timer_;
   Timer poll_timer_;

@@ -57,6 +57,8 @@ SCENARIO(corrupt_mailbox_gives_no_wrong_value) {
     for (uint32_t index = 0; index < 200; ++index) {
       mailbox.slots[index % job.local_rank_count] = index % 3 == 0 ? index : ~index;
       mailbox.expected_count = index % 5 == 0 ? index : 0;
+      mailbox.unresumed_count = index % 7 == 0 ? 0 : ~index;
+      mailbox.awaits_notification = index;
       ++mailbox.wake_counts[0];
       usleep(100);
     }

@@ -20,7 +20,16 @@ constexpr uint32_t kRemoteKeepaliveTickCount = 2;
 constexpr uint32_t kLocalKeepaliveTickCount = 6;
 constexpr uint32_t kMaxKeepaliveTickCount = 18;
 
+bool is_on_own_machine(const Mesh& mesh, NodeIndex peer) {
+  const NodeTable& table = mesh.get_node_table();
+  return table.get_machine_index(peer) == table.get_machine_index(mesh.get_self());
+}
+
 }  // namespace
+
+Channel select_batch_channel(const Mesh& mesh, NodeIndex peer) {
+  return is_on_own_machine(mesh, peer) ? Channel::kBulk : Channel::kFetch;
+}
 
 RecordBatcher::RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& id, Channel channel,
                              std::function<size_t()> get_request_count)
@@ -35,10 +44,7 @@ RecordBatcher::RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& i
       timeout_timer_(mesh.get_scheduler()),
       keepalive_timer_(mesh.get_scheduler()) {}
 
-bool RecordBatcher::is_local(NodeIndex peer) const {
-  const NodeTable& table = mesh_.get_node_table();
-  return table.get_machine_index(peer) == table.get_machine_index(mesh_.get_self());
-}
+bool RecordBatcher::is_local(NodeIndex peer) const { return is_on_own_machine(mesh_, peer); }
 
 void RecordBatcher::queue_request(NodeIndex peer, Rank rank) {
   batches_[peer].requested_ranks.push_back(rank);
@@ -174,7 +180,9 @@ void RecordBatcher::send_batch(NodeIndex peer, wire::RecordBatchT header, Bytes 
   }
   if (!header.requested_ranks.empty()) slow_peer_detector_.record_request(peer);
   header.id = encode_fence_id(id_);
-  mesh_.send_frame(peer, channel_, make_frame(header, std::move(payload)));
+  const Channel channel =
+      channel_ == Channel::kFetch ? select_batch_channel(mesh_, peer) : channel_;
+  mesh_.send_frame(peer, channel, make_frame(header, std::move(payload)));
 }
 
 }  // namespace banyan

@@ -23,6 +23,10 @@
 
 namespace banyan {
 
+// The channel of a stream with direct links. A link of their own keeps batches out of the network's
+// queues of bulk data. Within a machine there are none, and the link would only cost a handshake.
+Channel select_batch_channel(const Mesh& mesh, NodeIndex peer);
+
 class RecordBatcher {
  public:
   // get_request_count returns the number of this node's unanswered requests, queued ones included,

@@ -26,14 +26,14 @@ StreamTable::StreamTable(ControlTree& tree, BlockExchange& exchange, BackupClien
 void StreamTable::open_channels(const Job& job, const IndexSet& nodes) {
   if (exchange_.select_channel(job.id, nodes) != Channel::kBulk) return;
   // Only one end connects, as in BlockExchange::open_channels.
-  const auto open_channels = [&](const IndexSet& peers, Channel channel) {
-    for (const NodeIndex node : (peers & IndexSet({0, tree_.mesh.get_self()})).to_vector()) {
-      tree_.mesh.open_channel(node, channel);
-    }
-  };
+  const IndexSet lower_nodes({0, tree_.mesh.get_self()});
   const StreamLayout& layout = *find_or_create_layout(job, nodes);
-  open_channels(layout.copy_peers, Channel::kBulk);
-  open_channels(layout.routes.get_neighbours(), Channel::kFetch);
+  for (const NodeIndex node : (layout.copy_peers & lower_nodes).to_vector()) {
+    tree_.mesh.open_channel(node, Channel::kBulk);
+  }
+  for (const NodeIndex node : (layout.routes.get_neighbours() & lower_nodes).to_vector()) {
+    tree_.mesh.open_channel(node, select_batch_channel(tree_.mesh, node));
+  }
 }
 
 void StreamTable::open_backup_link(const Job& job) {

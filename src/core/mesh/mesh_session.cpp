@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 // after half of either. A frame counts as at least the receive buffer that it may keep allocated.
 constexpr size_t kAcknowledgementBytes = size_t{256} << 10;
 constexpr size_t kPiggybackBytes = kAcknowledgementBytes / 2;
+// So much payload also joins the next frame, because its sender may retain copies for many peers.
+constexpr size_t kPiggybackPayloadBytes = size_t{32} << 10;
 constexpr size_t kMinFrameChargeBytes = 4096;
 constexpr Duration kAcknowledgementDelay = 400ms;
 
@@ -67,7 +69,9 @@ void MeshSession::send_frame(Frame frame) {
   ensure_link();
   transmit_frames();
   if (unacknowledged_bytes_ > 0 && route_ == reply_route_ &&
-      (unacknowledged_bytes_ >= kPiggybackBytes || scheduler_.get_time() >= piggyback_time_)) {
+      (unacknowledged_bytes_ >= kPiggybackBytes ||
+       unacknowledged_payload_bytes_ >= kPiggybackPayloadBytes ||
+       scheduler_.get_time() >= piggyback_time_)) {
     send_acknowledgement();
   }
   if (!probe_timer_.is_pending()) start_probe_timer();
@@ -362,6 +366,7 @@ bool MeshSession::accept_frame(MeshRoute route, const Frame& frame, uint64_t seq
   ++received_count_;
   reply_route_ = route;
   unacknowledged_bytes_ += std::max(get_encoded_size(frame), kMinFrameChargeBytes);
+  unacknowledged_payload_bytes_ += frame.payload.size();
   if (unacknowledged_bytes_ >= kAcknowledgementBytes) {
     send_acknowledgement();
   } else if (!acknowledgement_timer_.is_pending()) {
@@ -377,6 +382,7 @@ void MeshSession::flush_acknowledgement(LinkId link) {
 
 void MeshSession::send_acknowledgement() {
   if (std::exchange(unacknowledged_bytes_, 0) == 0) return;
+  unacknowledged_payload_bytes_ = 0;
   acknowledgement_timer_.cancel();
   carrier_.send_on_route(*this, reply_route_,
                          make_frame(wire::MeshAcknowledgementT{.received_count = received_count_}),

@@ -145,6 +145,7 @@ class MeshSession {
   uint64_t received_count_ = 0;
   MeshRoute reply_route_;
   size_t unacknowledged_bytes_ = 0;
+  size_t unacknowledged_payload_bytes_ = 0;
   TimePoint piggyback_time_;
   Timer acknowledgement_timer_;
 };

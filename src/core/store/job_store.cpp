@@ -31,8 +31,13 @@ std::pair<NodeIndex, uint64_t> get_first_block(const wire::BlockRange& range) {
 
 // The result is sorted and has no overlap.
 std::vector<wire::BlockRange> merge_ranges(std::vector<wire::BlockRange> ranges) {
-  std::ranges::sort(ranges, {}, get_first_block);
+  const auto is_less = [](const wire::BlockRange& left, const wire::BlockRange& right) {
+    return get_first_block(left) < get_first_block(right);
+  };
+  // Votes merge in the order of their arrival, so the input consists of long sorted runs.
+  if (!std::ranges::is_sorted(ranges, is_less)) std::ranges::stable_sort(ranges, is_less);
   std::vector<wire::BlockRange> merged_ranges;
+  merged_ranges.reserve(ranges.size());
   for (const wire::BlockRange& range : ranges) {
     if (merged_ranges.empty() || merged_ranges.back().node() != range.node() ||
         merged_ranges.back().last_version() < range.first_version()) {

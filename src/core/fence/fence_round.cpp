@@ -10,6 +10,8 @@ constexpr Duration kNoticeDelay = std::chrono::milliseconds(100);
 constexpr size_t kAlwaysInlineBytes = size_t{4} << 10;
 // A holder's copies are at most about this fraction of the table (stream_layout.cpp).
 constexpr int kTablesPerCopyShare = 4;
+// A stream that is open for this long waits for other nodes, so this one has CPU time to spare.
+constexpr Duration kPreallocationDelay = std::chrono::milliseconds(50);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(10);
 
 size_t count_bytes(std::span<const StoredSlice> slices) {
@@ -125,8 +127,11 @@ void FenceRound::start_transfer(const IndexSet& streamed_owners) {
     services_.exchange.contribute_slices(id_, nodes_, own_slices_);
   }
   if (streamed_owners.empty() || std::exchange(has_pulled_copies_, true)) return;
-  services_.store.expect_bytes(services_.streams.count_copies(services_.job, nodes_) *
-                               count_bytes(own_slices_));
+  const size_t expected_bytes = estimate_received_bytes(
+      count_bytes(own_slices_), services_.streams.count_copies(services_.job, nodes_) - 1);
+  services_.store.expect_bytes(expected_bytes);
+  preallocator_.start_allocation(services_.store.reserve_speculative_bytes(expected_bytes),
+                                 kPreallocationDelay);
   services_.streams.pull_copies(services_.job, id_, nodes_, streamed_owners);
 }
 

@@ -11,16 +11,18 @@ class Preallocator {
  public:
   Preallocator(Scheduler& scheduler, JobStore& store) : store_(store), timer_(scheduler) {}
 
-  // Covers the next byte_count bytes of the store. Replaces the range of an earlier call.
-  void start_allocation(size_t byte_count) {
+  // Covers the next byte_count bytes of the store, after `delay`. Replaces the range of an earlier
+  // call.
+  void start_allocation(size_t byte_count, Duration delay = {}) {
     end_offset_ = store_.expect_bytes(byte_count);
-    if (byte_count >= kSegmentExtentSize) schedule_extent();
+    timer_.cancel();
+    if (byte_count >= kSegmentExtentSize) schedule_extent(delay);
   }
 
  private:
-  void schedule_extent() {
-    timer_.start_unless_pending(Duration::zero(), [this] {
-      if (store_.preallocate_extent(end_offset_)) schedule_extent();
+  void schedule_extent(Duration delay) {
+    timer_.start(delay, [this] {
+      if (store_.preallocate_extent(end_offset_)) schedule_extent(Duration::zero());
     });
   }
 

@@ -5,8 +5,8 @@
 namespace banyan {
 namespace {
 
-// A store that receives records is expected to double, up to this, which spares it a page fault
-// for every few records.
+// The fetched records are expected to grow by a third, and at most by this, which spares the store
+// a page fault for every few of them.
 constexpr size_t kMaxExpectedBytes = size_t{4} << 20;
 
 // Requests of Priority::kLimited take this fraction of the cost of the bulk's window.
@@ -209,7 +209,8 @@ bool RecordFetcher::allocate_run(Fetch& fetch, const wire::RecordPiece& piece) {
     return false;
   }
   if (is_needed || can_cache) {
-    store_.expect_bytes(std::min(store_.get_reserved_bytes(), kMaxExpectedBytes));
+    fetched_bytes_ += piece.total_size();
+    store_.expect_bytes(std::min(fetched_bytes_ / 3, kMaxExpectedBytes));
     fetch.run = stream_.allocate_records(piece.total_size(), piece.record_count());
   }
   if (fetch.run) return true;

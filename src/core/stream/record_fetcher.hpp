@@ -114,6 +114,7 @@ class RecordFetcher {
   Window limited_window_;
   Window prefetch_window_;
   size_t reader_count_ = 0;  // pending completions
+  size_t fetched_bytes_ = 0;
   RecordBatcher batcher_;
   RequestMonitor monitor_;
 };

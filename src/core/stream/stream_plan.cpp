@@ -1,6 +1,7 @@
 #include "core/stream/stream_plan.hpp"
 
 #include "core/store/record_index.hpp"
+#include "core/store/segment.hpp"
 #include "core/stream/holder_ring.hpp"
 #include "core/topology/job_map.hpp"
 #include "core/transfer/push_queue.hpp"
@@ -14,6 +15,8 @@ constexpr uint32_t kMinNodeCount = 4 * kHolderCount;
 // The distinct remote ranks that a rank is assumed to read. A node corrects a wrong guess by
 // pulling the table.
 constexpr uint64_t kAssumedMissCount = 16;
+// Bounds the memory that a wrong guess allocates.
+constexpr uint64_t kMaxAssumedFetchBytes = uint64_t{4} << 20;
 // A wrong guess adds to the cost of the table, so the right one must save a good part of it.
 constexpr uint64_t kMaxStreamCostPercent = 66;
 // One daemon's thread receives at most this, on any network.
@@ -49,6 +52,13 @@ bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t ra
   const uint64_t fetch_bytes =
       kAssumedMissCount * (record_bytes + rank_count * kFetchOverheadBytes);
   return (copy_bytes + fetch_bytes) / node_count * 100 < record_bytes * kMaxStreamCostPercent;
+}
+
+// A store allocates whole extents, or single pages for less than half of one.
+size_t estimate_received_bytes(size_t own_bytes, size_t copy_count) {
+  const size_t byte_count =
+      copy_count * own_bytes + std::min(kAssumedMissCount * own_bytes, kMaxAssumedFetchBytes);
+  return (byte_count + kSegmentExtentSize / 2) / kSegmentExtentSize * kSegmentExtentSize;
 }
 
 bool is_streaming_expected(const wire::JobSpecT& spec) {

@@ -52,7 +52,11 @@ bool may_need_backup(const wire::JobSpecT& spec);
 bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t rank_count,
                           uint64_t max_contribution_bytes = 0);
 
-// Whether it does so if every rank of the job puts kTypicalRankBytes.
+// What a node that contributes own_bytes will probably store of a stream: copy_count contributions,
+// and the records that its ranks get.
+size_t estimate_received_bytes(size_t own_bytes, size_t copy_count);
+
+// Whether is_streaming_cheaper if every rank of the job puts kTypicalRankBytes.
 bool is_streaming_expected(const wire::JobSpecT& spec);
 
 // The least time that --fence-data auto waits for the backup before it also collects the table:

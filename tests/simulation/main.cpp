@@ -16,6 +16,7 @@ constexpr const char* kAdmissionCase = "admission";
 constexpr const char* kAdmissionOverlapCase = "admission-overlap";
 constexpr const char* kAdmissionResumeCase = "admission-resume";
 constexpr const char* kAdmissionJoinsCase = "admission-joins";
+constexpr const char* kChildJobsCase = "child-jobs";
 constexpr const char* kJoinPartitionCase = "join-partition";
 constexpr const char* kJoinChurnCase = "join-churn";
 constexpr const char* kBulkCase = "bulk-requests";
@@ -75,8 +76,15 @@ void run_schedule(const Options& options, const std::string& case_name, uint64_t
     if (case_name == kGrowthCase) return run_growth_simulation(seed, options.node_count);
     if (case_name == kAdmissionJoinsCase) {
       using enum admission::FaultSpacing;
-      return admission::run_simulation(
-          seed, level, seed / 12 % 2 == 0 ? kAfterRecovery : kDuringRecovery, /*has_joins=*/true);
+      return admission::run_simulation(seed, level,
+                                       seed / 12 % 2 == 0 ? kAfterRecovery : kDuringRecovery,
+                                       admission::Variant::kJoins);
+    }
+    if (case_name == kChildJobsCase) {
+      using enum admission::FaultSpacing;
+      return admission::run_simulation(seed, level,
+                                       seed / 12 % 2 == 0 ? kAfterRecovery : kDuringRecovery,
+                                       admission::Variant::kChildJobs);
     }
     if (case_name == kJoinPartitionCase) return admission::run_join_partition(seed, level);
     if (case_name == kJoinChurnCase) {
@@ -121,6 +129,7 @@ int run_command(int argument_count, char** arguments) {
   valid_names.emplace_back(kAdmissionOverlapCase);
   valid_names.emplace_back(kAdmissionResumeCase);
   valid_names.insert(valid_names.end(), {kAdmissionJoinsCase, kJoinPartitionCase, kJoinChurnCase});
+  valid_names.emplace_back(kChildJobsCase);
   valid_names.emplace_back(kBulkCase);
   valid_names.emplace_back(kBusyPausesCase);
   valid_names.emplace_back(kBusyFreezesCase);

@@ -1,5 +1,7 @@
 #include "simulation/admission/checker.hpp"
 
+#include "simulation/admission/child_checker.hpp"
+
 namespace banyan::simulation::admission {
 
 bool Checker::has_completed_run(JobId job_id) {
@@ -77,6 +79,10 @@ std::string Checker::on_warning_issued(JobId run_id, Rank rank) {
 }
 
 void Checker::on_output_received(const wire::RankOutput& output, uint32_t chunk_index) {
+  if (children != nullptr) {
+    children->on_output_received(output, chunk_index);
+    return;
+  }
   const JobId run_id = output.job_id() + output.run_index();
   RankState& rank = get_rank(run_id, output.rank());
   if (chunk_index != rank.received_count++ || get_job(run_id).exit_status) {
@@ -138,6 +144,10 @@ void Checker::check_result(JobState& job, const wire::JobFinishedT& result) {
   if (job.logged_status != result.exit_status && !is_log_blocked) {
     report_violation("log: job {:x} has no job_finished with status {}", result.job_id,
                      result.exit_status);
+  }
+  if (children != nullptr) {
+    children->check_result(job.script, result);
+    return;
   }
   if (result.exit_status == 0) {
     if (job.runs.empty() || job.runs.rbegin()->second.size() != result.rank_count) {

@@ -26,7 +26,10 @@ struct JobScript {
   bool is_detached = false;
   bool is_endless = false;  // its launcher will be killed
   bool is_failing = false;  // rank 0 exits with kScriptedExitCode
+  wire::FailurePolicy failure_policy = wire::FailurePolicy::Abort;
 };
+
+class ChildChecker;
 
 class Checker {
  public:
@@ -56,7 +59,10 @@ class Checker {
   std::string on_warning_issued(JobId run_id, Rank rank);
   void on_rank_failed(JobId run_id, Rank rank) {
     get_job(run_id).failed_runs.insert(run_id);
-    avoidable_nodes_[get_script(run_id).submission_id].insert(get_rank(run_id, rank).node);
+    add_cause_node(run_id, get_rank(run_id, rank).node);
+  }
+  void add_cause_node(JobId run_id, NodeIndex node) {
+    avoidable_nodes_[get_script(run_id).submission_id].insert(node);
   }
   // From the clients.
   void on_job_submitted(JobId job_id);
@@ -66,6 +72,8 @@ class Checker {
   // From the last root.
   void check_recorded_result(JobId job_id, const wire::JobFinishedT* result);
 
+  // If it is set, it decides what the ranks do, and checks their output and the results.
+  ChildChecker* children = nullptr;
   uint32_t slot_count = 0;
   std::optional<NodeIndex> bad_node;  // every rank fails there
   bool is_order_strict = true;

@@ -28,7 +28,11 @@ void Daemon::join_tree(Checker& checker, const std::shared_ptr<const NodeTable>&
     return job_count > max_job_count ? std::optional<std::string>("it is full") : std::nullopt;
   });
   directory_.emplace(process_.get_transport(kClient), mesh);
-  ranks_.emplace(checker, process_, *node_);
+  if (checker.children != nullptr) {
+    ranks_ = std::make_unique<SpawningRanks>(*checker.children, process_, *node_);
+  } else {
+    ranks_ = std::make_unique<ScriptedRanks>(checker, process_, *node_);
+  }
   if (const auto view = find_first_view(*table)) mesh.install_view(*view);
 }
 
@@ -62,7 +66,12 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
                     {.get_host_name = [](NodeIndex node) { return fmt::format("n{}", node); },
                      .get_suspects = [] { return IndexSet(); },
                      .on_job_prepared = [] {},
-                     .get_statistics = [this] { return get_statistics(); }}),
+                     .get_statistics = [this] { return get_statistics(); },
+                     .get_unreachable_dead_nodes =
+                         [&checker] {
+                           return checker.children == nullptr ? IndexSet()
+                                                              : checker.get_failed_nodes();
+                         }}),
                 make_shutdown_callbacks());
   const auto create_service = [this, max_link_count] {
     clients_.emplace(
@@ -153,7 +162,11 @@ void Client::submit_jobs() {
     spec.job_id = job.id;
     spec.map = {plan_.shape};
     spec.environment = {"SHARED=1", fmt::format("JOB={}", job.id)};
-    spec.failure_policy = wire::FailurePolicy::Abort;
+    spec.failure_policy = job.failure_policy;
+    if (checker_.children != nullptr) {
+      spec.programs.push_back(std::make_unique<wire::ProgramT>());
+      spec.programs.back()->ranks = {{0, plan_.shape.node_count() * plan_.shape.ranks_per_node()}};
+    }
     spec.max_retry_count = job.max_retry_count;
     submitter_->send_request(make_frame(spec));
   }

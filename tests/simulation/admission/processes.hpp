@@ -5,6 +5,7 @@
 #include "core/admission/root_directory.hpp"
 #include "core/admission/submitter.hpp"
 #include "simulation/admission/scripted_ranks.hpp"
+#include "simulation/admission/spawning_ranks.hpp"
 #include "simulation/cluster/tree_process.hpp"
 
 namespace banyan::simulation::admission {
@@ -26,7 +27,7 @@ class Daemon final : public TreeProcess {
  private:
   std::optional<Node> node_;
   std::optional<RootDirectory> directory_;
-  std::optional<ScriptedRanks> ranks_;
+  std::unique_ptr<RankHost> ranks_;
 };
 
 // Mirrors src/daemon/root/root_main.cpp.

@@ -25,13 +25,16 @@ constexpr std::array kTriggerNames{
     "EndJob",         "RanksExited",        "JobDrained",     "RemoveJob",  "JobFinished",
     "LogSegment",     "LogAcknowledgement", "Receipts",       "JobRefused", "ResendOutput",
     "ReconnectLater", "RequestsCommitted",  "TreeDescription"};
+constexpr std::array kChildTriggerNames{
+    "SpawnRequest", "SpawnResult", "SpawnReceipt", "JobSpec",    "JobPrepared", "StartJob",
+    "JobStarted",   "RanksFailed", "EndJob",       "JobDrained", "RemoveJob",   "RankOutput"};
 
 class Simulation final : public Observer {
  public:
-  Simulation(Context& context, FaultSpacing spacing, bool has_joins)
+  Simulation(Context& context, FaultSpacing spacing, Variant variant)
       : context_(context),
         spacing_(spacing),
-        has_joins_(has_joins),
+        has_joins_(variant == Variant::kJoins),
         random_(context.scenario.seed) {
     checker_.slot_count = draw_integer(1, 3);
     const uint32_t node_count = context.scenario.node_count;
@@ -39,6 +42,7 @@ class Simulation final : public Observer {
     if (random_.draw_boolean(25)) max_link_count_ = draw_integer(1, 2);
     checker_.is_order_strict = random_.draw_boolean(75);
     checker_.is_log_blocked = random_.draw_boolean(10);
+    if (variant == Variant::kChildJobs) checker_.children = &child_checker_;
     start_tree();
     for (uint32_t count = draw_integer(1, 6); count > 0; --count) add_client();
     remaining_fault_count_ = draw_integer(1, 5);
@@ -59,6 +63,12 @@ class Simulation final : public Observer {
         const wire::JobEntryT* job = find_root()->get_queue().get_ledger().find_job(script.id);
         checker_.check_recorded_result(script.id, job == nullptr ? nullptr : job->result.get());
       }
+    }
+    wire::TreeStatusT status;
+    find_root()->get_queue().complete_status(status);
+    if (std::ranges::count(status.used_slot_counts, 0U) != std::ssize(status.used_slot_counts)) {
+      report_violation("queue: an idle tree has the used slots {}",
+                       fmt::join(status.used_slot_counts, " "));
     }
   }
 
@@ -188,6 +198,15 @@ class Simulation final : public Observer {
                            .is_endless = is_killed,
                            .is_failing = random_.draw_boolean(20)});
     }
+    if (checker_.children != nullptr) {
+      using enum wire::FailurePolicy;
+      const auto policy = std::array{Abort, Auto, Continue, Tolerate}.at(random_.draw_integer(4));
+      plan.jobs.resize(std::min<size_t>(plan.jobs.size(), 2));
+      for (JobScript& job : plan.jobs) {
+        job.failure_policy = policy;
+        job.input_count = job.signal_count = 0;
+      }
+    }
     Client& client = clients_.emplace_back(context_, checker_, *table_, std::move(plan));
     const Duration start_delay = kResidentStartDelay + draw_duration(15s);
     client.get_process().schedule_task(start_delay, [&client] { client.submit_jobs(); });
@@ -236,7 +255,9 @@ class Simulation final : public Observer {
       });
       return;
     }
-    trigger_name_ = kTriggerNames.at(random_.draw_integer(kTriggerNames.size()));
+    trigger_name_ = checker_.children != nullptr
+                        ? kChildTriggerNames.at(random_.draw_integer(kChildTriggerNames.size()))
+                        : kTriggerNames.at(random_.draw_integer(kTriggerNames.size()));
     skipped_frame_count_ = random_.draw_skewed_integer(20);
     fault_timer_.start(draw_duration(15s), [this] { inject_fault("time"); });
   }
@@ -252,7 +273,8 @@ class Simulation final : public Observer {
     context_.result.fault_triggers.push_back(trigger_name);
     Duration duration{};
     ResidentRoot* root = find_root();
-    const uint32_t kind = random_.draw_integer(12);
+    const uint32_t kind =
+        checker_.children != nullptr && random_.draw_boolean(40) ? 1 : random_.draw_integer(12);
     if (kind == 0) {
       duration = cut_off_client();
     } else if (kind == 1) {
@@ -364,6 +386,7 @@ class Simulation final : public Observer {
   bool has_joins_;
   Random random_;
   Checker checker_{context_};
+  ChildChecker child_checker_{context_, checker_};
   test::SimulatedHosts hosts_{context_.network};
   std::shared_ptr<const NodeTable> table_;
   std::deque<Daemon> daemons_;
@@ -389,9 +412,9 @@ class Simulation final : public Observer {
 }  // namespace
 
 SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level, FaultSpacing spacing,
-                                bool has_joins) {
+                                Variant variant) {
   return run_resident_simulation<Simulation>(seed, static_cast<uint32_t>(7 + seed / 2 % 6),
-                                             trace_level, std::nullopt, spacing, has_joins);
+                                             trace_level, std::nullopt, spacing, variant);
 }
 
 }  // namespace banyan::simulation::admission

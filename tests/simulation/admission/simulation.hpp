@@ -9,8 +9,10 @@ namespace banyan::simulation::admission {
 // When a fault follows the previous one.
 enum class FaultSpacing : uint8_t { kAfterRecovery, kDuringRecovery };
 
-// With has_joins, nodes are added just before most faults.
+// kJoins: nodes are added just before most faults. kChildJobs: the ranks spawn children.
+enum class Variant : uint8_t { kPlain, kJoins, kChildJobs };
+
 SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level, FaultSpacing spacing,
-                                bool has_joins = false);
+                                Variant variant = Variant::kPlain);
 
 }  // namespace banyan::simulation::admission

@@ -18,6 +18,17 @@ constexpr std::chrono::seconds kChildExitTimeout{5};
 // A rank's exit is reported without its job's end.
 constexpr std::chrono::milliseconds kRetryInterval{50};
 
+// An ancestor stays until its descendants have finished, and ends and failures pass recursively.
+constexpr uint32_t kMaxDepth = 256;
+
+uint32_t measure_depth(const JobTable& job_table, const Job& job) {
+  uint32_t depth = 0;
+  for (const Job* ancestor = &job; is_spawned(ancestor->spec); ++depth) {
+    ancestor = job_table.find_job(ancestor->spec.child->parent_run_id);
+  }
+  return depth;
+}
+
 void add_ranks(const JobMap& map, const IndexSet& ranks, std::map<NodeIndex, uint32_t>& counts) {
   for (const IndexRange range : ranks.get_ranges()) {
     for (Rank rank = range.first; rank < range.end;) {
@@ -36,7 +47,7 @@ uint32_t get_count(const std::map<NodeIndex, uint32_t>& counts, NodeIndex node) 
 uint32_t get_excess(uint32_t count, uint32_t limit) { return count - std::min(count, limit); }
 
 std::string describe_shortage(std::span<const RankDemand> demands, std::span<const FreeSlots> slots,
-                              const Job& parent) {
+                              const Job& parent, const wire::SpawnRequestT& request) {
   uint64_t rank_count = 0;
   std::optional<IndexSet> nodes = IndexSet();
   for (const RankDemand& demand : demands) {
@@ -47,9 +58,16 @@ std::string describe_shortage(std::span<const RankDemand> demands, std::span<con
   for (const FreeSlots& entry : slots) {
     if (!nodes || nodes->contains(entry.node)) free_count += entry.count;
   }
-  return fmt::format(
-      "{} rank(s) do not fit in the {} free slot(s){}; the universe size is {} (--universe-size)",
-      rank_count, free_count, nodes ? " of the requested hosts" : "", get_universe_size(parent));
+  std::string text = fmt::format("{} rank(s) do not fit in the {} free slot(s){}", rank_count,
+                                 free_count, nodes ? " of the requested hosts" : "");
+  IndexSet limited_nodes;
+  for (const wire::NodeRankLimit& limit : request.rank_limits) limited_nodes.insert(limit.node());
+  if (!limited_nodes.empty()) {
+    text += fmt::format(", after {} node(s) were lost or lacked GPUs or open files",
+                        limited_nodes.size());
+  }
+  return fmt::format("{}; the universe size is {} (--universe-size)", text,
+                     get_universe_size(parent));
 }
 
 }  // namespace
@@ -157,9 +175,12 @@ std::vector<FreeSlots> ChildAdmission::list_free_slots(JobId owner_id, const Own
       slots.push_back({silent_nodes.contains(node) ? SlotKind::kSilentNode : kind, node, count,
                        owner.pool.get_rank_count(node)});
     };
-    add_slots(SlotKind::kHeld, get_excess(owned_count, get_count(usage.live_counts, node)));
-    if (owner.pool.get_drained_nodes().contains(node)) continue;
     const uint32_t slot_count = owner.pool.get_child_slot_count(node);
+    // On a new root, an owner may again hold slots that it has passed on, until its nodes vote.
+    const uint32_t excess_count = get_excess(owner.pool.get_rank_count(node), slot_count);
+    add_slots(SlotKind::kHeld,
+              get_excess(owned_count, get_count(usage.live_counts, node) + excess_count));
+    if (owner.pool.get_drained_nodes().contains(node)) continue;
     SlotKind kind = owned_count == 0 ? SlotKind::kOtherNode : SlotKind::kOwnNode;
     if (slot_count >= kMaxRanksPerNode) kind = SlotKind::kUnlimited;
     if (spare_nodes.contains(node)) kind = SlotKind::kSpareNode;
@@ -222,6 +243,9 @@ bool ChildAdmission::handle_request(const Request& request) {
   if (!jobs_.is_request_open(request.origin, message)) return true;
   const Job& parent = *job_table_.find_job(message.job_id);
   std::optional<std::string> error = check_spawn_request(parent, message);
+  if (measure_depth(job_table_, parent) == kMaxDepth) {
+    error = fmt::format("child jobs are nested to the limit of {} levels", kMaxDepth);
+  }
   if (!jobs_.can_have_children(parent.id)) error = "the job is being ended";
   std::vector<RankDemand> demands;
   try {
@@ -245,7 +269,7 @@ bool ChildAdmission::handle_request(const Request& request) {
     for (const auto& [node, count] : usage.child_counts) usage.live_counts[node] -= count;
     if (place_child_ranks(demands, list_free_slots(owner_id, owner, usage, message))) return false;
   }
-  refuse_request(parent, request, describe_shortage(demands, slots, parent));
+  refuse_request(parent, request, describe_shortage(demands, slots, parent, message));
   return true;
 }
 

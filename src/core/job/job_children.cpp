@@ -52,8 +52,7 @@ bool JobCoordinator::is_request_open(NodeIndex origin, const wire::SpawnRequestT
 
 IndexSet JobCoordinator::get_ended_ranks(JobId job_id) const {
   const Run& run = runs_.at(job_id);
-  if (run.is_finish_deferred) return run.job.map.get_all_ranks();
-  return run.job.dead_ranks | run.unannounced_dead_ranks | run.finished_ranks;
+  return run.failed_ranks | run.finished_ranks;
 }
 
 std::vector<JobId> JobCoordinator::list_spawned_jobs(JobId job_id) const {
@@ -97,6 +96,8 @@ JobId JobCoordinator::submit_spawned_job(wire::JobSpecT spec, Duration launch_ti
     spec.job_id = make_child_id(owner.job.id, child.index);
   } while (runs_.contains(spec.job_id));
   if (&owner != &parent) save_record(owner);
+  // A root that knows the child must know of the ended ranks whose slots it has.
+  save_failures();
   const JobId job_id = spec.job_id;
   submit_job(std::move(spec), launch_timeout);
   return job_id;

@@ -257,8 +257,10 @@ int run_on_new_tree(RunRequest& request, std::optional<TerminationDeferral>& def
       claims ? HostList()
              : select_retry_hosts(hosts, request.placement, placement, request.max_retry_count);
   const bool has_own_nodes = !can_move_ranks || request.tree.has_local_nodes;
-  add_tree(request.tree, placement,
-           select_idle_hosts(request, placement, retry_hosts, has_own_nodes), retry_hosts, plan);
+  add_tree(
+      request.tree, placement,
+      select_idle_hosts(request, placement, plan.jobs.front().spec, retry_hosts, has_own_nodes),
+      retry_hosts, plan);
   set_cold_universe(request, request.tree.hosts, plan);
   if (!request.job.inherits_environment) {
     auto& names = plan.tree.options->slurm_exported_names;

@@ -1,10 +1,14 @@
 #include "cli/plan/universe.hpp"
 
 #include <asio/ip/host_name.hpp>
+#include <cstring>
+#include <filesystem>
 #include <unordered_map>
 
 #include "core/job/slot_allocation.hpp"
 #include "core/launch/host_name.hpp"
+#include "os/io/small_file.hpp"
+#include "os/process/environment.hpp"
 #include "os/scheduling/scheduling.hpp"
 
 namespace banyan::cli {
@@ -46,16 +50,51 @@ void set_universe_size(const RunRequest& request, uint32_t slot_count, LaunchPla
     job.spec.universe_size = request.universe_size.value_or(slot_count);
 }
 
+// Whether the start of a regular file has the name of a spawn call: in the dynamic symbols of an
+// executable, or in a script.
+bool has_spawn_call(const std::filesystem::path& path) {
+  constexpr size_t kSearchedSize = size_t{4} << 20;
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"MPI_Comm_spawn", "mpi_comm_spawn", "MPIPoolExecutor", ".Spawn(", ".Spawn_multiple("});
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(path, error);
+  if (error) return false;
+  std::string content(std::min<uintmax_t>(size, kSearchedSize), '\0');
+  const std::string_view text = os::read_small_file(path.c_str(), content);
+  return std::ranges::any_of(kNames, [&](std::string_view name) {
+    return ::memmem(text.data(), text.size(), name.data(), name.size()) != nullptr;
+  });
+}
+
+// Reads the first programs, and the first argument of each that is no option.
+bool has_spawning_program(const wire::JobSpecT& job) {
+  constexpr size_t kMaxProgramCount = 16;
+  const auto programs =
+      std::span(job.programs).first(std::min(job.programs.size(), kMaxProgramCount));
+  return std::ranges::any_of(programs, [&](const auto& program) {
+    const std::filesystem::path directory =
+        program->working_directory.empty() ? job.working_directory : program->working_directory;
+    const auto arguments = std::span(program->arguments).subspan(1);
+    const auto script = std::ranges::find_if(
+        arguments, [](const std::string& argument) { return !argument.starts_with('-'); });
+    return (script != arguments.end() && has_spawn_call(directory / *script)) ||
+           std::ranges::any_of(
+               os::list_executable_paths(program->arguments.front(), job.environment, directory,
+                                         /*searches_working_directory=*/true),
+               has_spawn_call);
+  });
+}
+
 }  // namespace
 
-// A daemon that nothing uses costs a remote start, and a tree cannot add one later. A single rank
-// is the usual form of a manager. Scripts run many such `banyan run` or srun steps in one
-// allocation.
+// A daemon that nothing uses costs a remote start, and a cold tree cannot add one later. A single
+// rank is the usual form of a manager, but scripts run many such steps in one allocation.
 HostList select_idle_hosts(const RunRequest& request, const Placement& placement,
-                           const HostList& retry_hosts, bool has_named_hosts) {
-  const bool is_manager = placement.rank_count == 1 && request.job.has_mpi_world &&
-                          (request.is_mpiexec || has_named_hosts);
-  if (!request.universe_size && !is_manager) return {};
+                           const wire::JobSpecT& job, const HostList& retry_hosts,
+                           bool has_named_hosts) {
+  if (placement.idle_hosts.empty() || !job.has_mpi_world) return {};
+  const bool is_manager = placement.rank_count == 1 && (request.is_mpiexec || has_named_hosts);
+  if (!request.universe_size && !is_manager && !has_spawning_program(job)) return {};
   uint64_t slot_count = 0;
   for (const HostList* hosts : {&placement.used_hosts, &retry_hosts}) {
     for (const Host& host : *hosts) slot_count += count_slots(request, host);

@@ -9,7 +9,8 @@ namespace banyan::cli {
 
 // The nodes without a rank that a cold launch starts for children, apart from retry_hosts.
 HostList select_idle_hosts(const RunRequest& request, const Placement& placement,
-                           const HostList& retry_hosts, bool has_named_hosts);
+                           const wire::JobSpecT& job, const HostList& retry_hosts,
+                           bool has_named_hosts);
 
 // Sets TreeSpec.child_slot_counts and each job's universe_size. `hosts` describes those of the
 // tree.

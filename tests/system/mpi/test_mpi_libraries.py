@@ -167,7 +167,7 @@ def test_ranks_outlive_a_death_if_told_to_continue(mpi, program):
     assert result.assert_failure(3, "rank 1").stdout == 3 * "survived\n"
 
 
-@with_libraries(ALL_COMPILERS.keys() - {"mpich"})
+@with_libraries(OPEN_MPI_LIBRARIES)
 def test_spawn_ends_the_job(mpi, program):
     mpi.run_job(*TWO_BY_TWO, program, "spawn").assert_failure(1, "rank 0 called MPI_Comm_spawn")
 

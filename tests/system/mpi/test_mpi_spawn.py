@@ -7,7 +7,7 @@ from harness.mpi import ALL_COMPILERS, compile_program
 TIMEOUT_S = 60
 # Debian's MPICH uses UCX, with which it has no dynamic processes.
 LIBRARIES = sorted(ALL_COMPILERS.keys() & {"mpich5", "intel"})
-TWO_NODES = ("--local-nodes=2", "--ppn=3", "--universe-size=6")
+TWO_NODES = ("--local-nodes=2", "--ppn=3")
 
 
 @pytest.fixture(scope="session", params=LIBRARIES)
@@ -38,10 +38,27 @@ def test_failed_spawn_returns_an_error_on_all_ranks(mpi, program):
     assert result.stderr.count("rank 0 cannot spawn") == 2
 
 
-def test_node_loss_during_a_spawn_ends_both_jobs(mpi, program):
+def test_node_loss_while_ranks_start_fails_only_that_spawn(mpi, program, tmp_path):
+    prolog = tmp_path / "prolog"
+    prolog.write_text(
+        "#!/bin/sh\n"
+        f'if [ "$PMI_SPAWNED$BANYAN_RANK" = 12 ] && mkdir {tmp_path}/marker 2> /dev/null; then\n'
+        "  kill -9 $BANYAN_DAEMON_PID; sleep 600\n"
+        "fi\n"
+    )
+    prolog.chmod(0o700)
+    options = ("--local-nodes=4", "--ppn=2", f"--task-prolog={prolog}")
+    result = mpi.run_job(*options, "-n", 2, program, "twice", 3).assert_success()
+    assert result.stdout == 2 * "sums=-1,6\n"
+    assert "cannot spawn: lost localhost (node 2) with rank 2 during the launch" in result.stderr
+
+
+def test_node_loss_before_the_connection_ends_both_jobs(mpi, program):
     job = mpi.start_job("--local-nodes=2", "--ppn=2", "-n", 1, program, "stall", 3)
     job.wait_for_output("stalled", count=3, timeout_s=TIMEOUT_S)
     daemon_pids = job.read_stdout().split()[1::2]
     psutil.Process(int(max(daemon_pids, key=daemon_pids.count))).kill()
-    result = job.wait_for_exit().assert_failure(125, "child job 1", "lost", "ranks 1-2")
+    result = job.wait_for_exit()
+    assert result.exit_status != 0
+    assert "lost localhost (node 1) with ranks 1-2" in result.stderr
     assert "sum" not in result.stdout

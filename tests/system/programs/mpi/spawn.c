@@ -57,15 +57,15 @@ static int spawn_two_programs(void) {
 static void run_parent(const char* scenario, int count) {
   if (strcmp(scenario, "multiple") == 0) {
     printf("parent sum=%d universe=%d\n", spawn_two_programs(), get_attribute(MPI_UNIVERSE_SIZE));
-  } else if (strcmp(scenario, "repeat") == 0) {
-    for (int index = 0; index < 3; ++index) {
-      printf("sum=%d\n", spawn_children(program_path, "quiet", count));
-    }
   } else if (strcmp(scenario, "refused") == 0) {
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     const int oversized_sum = spawn_children(program_path, "quiet", count);
     const int missing_sum = spawn_children("/no/such/program", "quiet", 1);
     printf("sums=%d,%d,%d\n", oversized_sum, missing_sum, spawn_children(program_path, "quiet", 1));
+  } else if (strcmp(scenario, "twice") == 0) {
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    const int first_sum = spawn_children(program_path, "quiet", count);
+    printf("sums=%d,%d\n", first_sum, spawn_children(program_path, "quiet", count));
   } else if (strcmp(scenario, "time") == 0) {
     MPI_Barrier(MPI_COMM_WORLD);
     const double start_time = MPI_Wtime();

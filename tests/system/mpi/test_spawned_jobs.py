@@ -100,6 +100,13 @@ def test_info_keys_select_hosts_directory_and_path(banyan, tmp_path):
     assert [fields[2:] for fields in ranks] == 3 * [["sub", "directory"]]
 
 
+def test_request_waits_for_the_slots_of_an_exiting_child(banyan, tmp_path):
+    first_request = spawn(1, f"{WAIT_FOR_TRIGGER}; sleep 0.5")
+    script = f"{first_request} && touch trigger && {spawn(1, 'echo second')}"
+    result = banyan.run_job("--ppn=2", "-n", 1, "sh", "-c", script, cwd=tmp_path)
+    assert result.assert_success().stdout == "second\n"
+
+
 def test_childs_failure_ends_the_parent_and_is_its_cause(banyan):
     script = spawn(2, on_rank(1, "exit 7", "sleep 600")) + "; sleep 600"
     result = banyan.run_job("-n", 1, "sh", "-c", script)
@@ -136,6 +143,28 @@ def test_signals_reach_a_child_that_outlives_its_parent(banyan, signal_number, e
 def test_time_limit_ends_a_child_after_its_parent_has_succeeded(banyan):
     script = spawn(1, "exec sleep 600") + " || sleep 600"
     banyan.run_job("--time-limit=2", "-n", 1, "sh", "-c", script).assert_failure(124, "time limit")
+
+
+def test_child_gets_only_the_gpus_that_its_parent_leaves(mpi):
+    options = ("--ppn=4", "--gpus-per-rank=1", "-n", 1)
+    requests = f"{spawn(3, 'echo wrong')} || {spawn(2, 'echo $CUDA_VISIBLE_DEVICES')}"
+    result = mpi.run_job(*options, "sh", "-c", requests, CUDA_VISIBLE_DEVICES="4,5,6")
+    assert result.assert_success().get_sorted_lines() == ["5", "6"]
+    assert "the 2 free slot(s), after 1 node(s) were lost or lacked GPUs" in result.stderr
+
+
+@pytest.mark.cpu_count(2)
+def test_bound_replacement_gets_the_cpu_of_a_dead_rank(banyan, mpi):
+    describe = "echo $ROLE $(grep Cpus_allowed_list /proc/self/status)"
+    replace = f"until {spawn(1, 'ROLE=replacement; ' + describe)}; do :; done"
+    cpus = ",".join(map(str, psutil.Process().cpu_affinity()[:2]))
+    script = on_rank(0, replace, f"ROLE=dead; {describe}; kill -9 $$")
+    options = ("--local-nodes=2", "--ppn=1", "--bind-to=hwthread", "--on-failure=tolerate")
+    runner_options = mpi.make_runner_options()
+    runner_options["prefix"] = [*runner_options["prefix"], "taskset", "--cpu-list", cpus]
+    result = banyan.run_job(*options, "sh", "-c", script, **runner_options).assert_success()
+    (dead_rank,) = read_fields(result.stdout, "dead")
+    assert read_fields(result.stdout, "replacement") == [dead_rank]
 
 
 def test_replacement_gets_the_slot_and_gpu_of_a_dead_rank(mpi, tmp_path):

@@ -13,6 +13,7 @@
 #include "cli/queue/dependencies.hpp"
 #include "cli/request/broadcast_files.hpp"
 #include "cli/request/required_paths.hpp"
+#include "cli/request/resource_class.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/member_rerun.hpp"
 #include "cli/resident/tree_file.hpp"
@@ -22,6 +23,7 @@
 #include "cli/results/trace.hpp"
 #include "cli/stdio/job_inputs.hpp"
 #include "cli/stdio/termination_signals.hpp"
+#include "cli/steps/reservation.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "core/base/placeholders.hpp"
@@ -40,7 +42,10 @@ void add_tree(const TreeRequest& request, const Placement& placement, const Host
   std::ranges::transform(retry_hosts, std::back_inserter(hosts), &Host::name);
   hosts.insert(hosts.end(), placement.spare_hosts.begin(), placement.spare_hosts.end());
   plan.tree = make_tree_spec(request, std::move(hosts));
-  if (can_fork_node(request, plan.tree)) plan.tree.options->spawn_method = wire::SpawnMethod::Fork;
+  // The launchers of steps need a root that listens.
+  if (can_fork_node(request, plan.tree) && !plan.jobs.front().spec.reserves_slots) {
+    plan.tree.options->spawn_method = wire::SpawnMethod::Fork;
+  }
   plan.tree.job_count = plan.jobs.size();
   plan.tree.options->allows_missing_nodes =
       plan.jobs.size() > 1 || !idle_hosts.empty() || !retry_hosts.empty();
@@ -153,8 +158,8 @@ int execute_plan(const RunRequest& request, const Placement& placement, LaunchPl
   return result.outcome.exit_status;
 }
 
-int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>& deferral) {
-  const auto check_interruption = [&] {
+TreeClient connect_to_tree(const RunRequest& request, TreeFile file) {
+  const auto check_interruption = [&request] {
     TerminationDeferral::throw_if_signalled();
     // A detached job's limit counts from its submission.
     if (!request.is_detached && !request.is_dry_run && get_time_limit(request).has_expired()) {
@@ -162,9 +167,58 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
                          fmt::format("{} before the tree answered", kTimeLimitReason));
     }
   };
-  TreeClient tree(*request.tree_path, read_tree_file_without_nodes(*request.tree_path),
-                  /*dead_nodes=*/{}, client_timing::kClientTimeout, /*is_long_lived=*/true,
-                  check_interruption, TreeRelease::kSame);
+  return {*request.tree_path,     std::move(file),
+          /*dead_nodes=*/{},      client_timing::kClientTimeout,
+          /*is_long_lived=*/true, check_interruption,
+          TreeRelease::kSame};
+}
+
+LaunchPlan plan_queued_jobs(const RunRequest& request, const Placement& placement,
+                            const wire::TreeDescriptionT& tree) {
+  LaunchPlan plan = plan_jobs(request, placement);
+  set_resident_universe(request, tree, plan);
+  plan.root_host = tree.root_host;
+  plan.tree.hosts = tree.hosts;
+  plan.tree.launch_timeout_ms =
+      std::chrono::ceil<std::chrono::milliseconds>(request.tree.launch_timeout).count();
+  return plan;
+}
+
+int run_step(RunRequest& request, std::optional<TerminationDeferral>& deferral) {
+  Reservation reservation = read_reservation(*request.tree_path);
+  TreeClient tree = connect_to_tree(request, std::move(reservation.tree));
+  const wire::TreeDescriptionT description =
+      reservation.restrict_description(tree.get_description());
+  PlacementRequest& shape = request.placement;
+  shape.excluded_hosts = set_host_aliases(shape.excluded_hosts, description.launch_host);
+  HostList hosts = list_tree_hosts(description);
+  resolve_job_size(request, hosts);
+  // The loss of a node must not change the size of a model.
+  if (!shape.rank_count && !shape.ranks_per_node && !shape.node_count &&
+      shape.excluded_hosts.empty()) {
+    shape.rank_count = reservation.map.get_rank_count();
+  }
+  if (const uint32_t rank_count = shape.rank_count.value_or(0) / shape.member_count;
+      rank_count > reservation.map.get_rank_count()) {
+    throw UsageError("a step of {} ranks exceeds its member's --reserve {}", rank_count,
+                     reservation.map.get_rank_count());
+  }
+  const Placement placement = place_on_live_nodes(description, hosts, shape);
+  LaunchPlan plan = plan_queued_jobs(request, placement, description);
+  for (JobPlan& job : plan.jobs) {
+    job.spec.is_step = true;
+    job.spec.parent_job_id = reservation.run_id;
+    // Unlike other parents, the script holds no CPUs.
+    if (job.spec.binding) job.spec.binding->waits_for_cpus = true;
+    job.spec.resource_class = compute_resource_class(job.spec);
+  }
+  const wire::SubmitOptionsT options = make_submit_options(request, plan);
+  return execute_plan(request, placement, plan, deferral,
+                      [&] { return run_warm_launch(plan, tree, options); });
+}
+
+int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>& deferral) {
+  TreeClient tree = connect_to_tree(request, read_tree_file_without_nodes(*request.tree_path));
   request.placement.excluded_hosts =
       set_host_aliases(request.placement.excluded_hosts, tree.get_description().launch_host);
   HostList hosts = list_tree_hosts(tree.get_description());
@@ -183,12 +237,7 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
   const Placement placement = place_on_live_nodes(tree.get_description(), hosts, request.placement);
   Dependencies dependencies =
       resolve_dependencies(tree, *request.tree_path, request.dependency_ids);
-  LaunchPlan plan = plan_jobs(request, placement);
-  set_resident_universe(request, tree.get_description(), plan);
-  plan.root_host = tree.get_description().root_host;
-  plan.tree.hosts = tree.get_description().hosts;
-  plan.tree.launch_timeout_ms =
-      std::chrono::ceil<std::chrono::milliseconds>(request.tree.launch_timeout).count();
+  LaunchPlan plan = plan_queued_jobs(request, placement, tree.get_description());
   wire::SubmitOptionsT options = make_submit_options(request, plan);
   options.dependency_ids = std::move(dependencies.job_ids);
   options.dependency_failure = std::move(dependencies.failure);
@@ -310,7 +359,9 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
   plan.line_options.has_labels = request.has_labels;
   if (request.job.is_unbuffered) {
     plan.line_options.max_line_bytes = 0;
-  } else if (placement.rank_count == 1 && !request.has_labels) {
+  } else if (plan.jobs.size() == 1 &&
+             (placement.rank_count == 1 || request.job.reserved_slot_count) &&
+             !request.has_labels) {
     configure_single_rank(plan);
   }
   if (request.is_dry_run) return plan;
@@ -330,6 +381,7 @@ int execute_run_command(RunRequest request, const EntryPoints& entry_points) {
     deferral.emplace();
   }
   try {
+    if (request.is_step) return run_step(request, deferral);
     return request.tree_path ? run_on_resident_tree(request, deferral)
                              : run_on_new_tree(request, deferral, entry_points);
   } catch (const UsageError&) {

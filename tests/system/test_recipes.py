@@ -93,6 +93,13 @@ def test_ensemble(run_recipe, tmp_path):
     assert run_recipe("Ensemble").assert_success().stdout == expected_output
 
 
+def test_members_with_steps(run_recipe, tmp_path):
+    compile_example("heat", tmp_path)
+    steps = [(4, 281), (4, 282), (3, 291), (1, 301)]
+    expected_output = "".join(HEAT_OUTPUT.format(*step) for step in steps)
+    assert run_recipe("Members with several steps").assert_success().stdout == expected_output
+
+
 def test_coupled_model(run_recipe, tmp_path):
     compile_example("coupled", tmp_path)
     lines = run_recipe("Coupled model").assert_success().get_sorted_lines()

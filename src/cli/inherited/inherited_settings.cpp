@@ -198,7 +198,7 @@ class SettingApplier {
 
   // They give a cold launch its size and order, but a resident tree selects the nodes itself.
   void check_rank_hosts() const {
-    if (!request_.tree_path) return;
+    if (!request_.tree_path || request_.is_step) return;
     check_refusal({"SLURM_HOSTFILE SLURM_ARBITRARY_NODELIST LSB_DJOB_RANKFILE",
                    "a resident tree selects each rank's host; or give --distribution", "",
                    "--distribution --map-by --ppn --nodes"});

@@ -6,6 +6,7 @@
 #include "cli/parsing/placement_options.hpp"
 #include "cli/parsing/program_counts.hpp"
 #include "cli/parsing/program_options.hpp"
+#include "cli/parsing/step_options.hpp"
 #include "cli/text/member_placeholder.hpp"
 #include "cli/text/output_keywords.hpp"
 #include "cli/text/text_file.hpp"
@@ -190,6 +191,7 @@ class RunParser {
                       "PROGRAM is a file with lines of RANKS PROGRAM");
     add_stream_options(command_, request_);
     add_placement_options(command_, request_);
+    add_reserve_option(command_, request_.job);
     add_tree_options(command_, request_.tree);
     add_warm_launch_options(command_, request_);
     command_.footer(
@@ -208,6 +210,7 @@ class RunParser {
       throw UsageError("a program is required: {} [OPTIONS] [--] PROGRAM [ARGUMENT...]",
                        command_.get_name());
     }
+    apply_reserved_slot_count(request_);
     apply_gpu_options(request_.job);
     if (request_.job.uses_ulfm) enable_ulfm();
     apply_inherited_settings(command_, request_);
@@ -234,6 +237,7 @@ class RunParser {
     const Options first_placement = take_first_placement(later_segments);
     for (const Segment& segment : later_segments) add_global_variables(segment);
     const std::string config_text = read_config_file();
+    apply_step_options(command_, job_options_, request_);
     add_default_options(command_, job_options_);
     parse_options(command_, job_options_);
     has_verbatim_arguments_ = first.is_verbatim;

@@ -21,6 +21,7 @@
 #include "core/base/listed_indexes.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/job/job_protocol.hpp"
+#include "core/job/reservation.hpp"
 #include "core/topology/job_map.hpp"
 #include "os/io/random.hpp"
 #include "os/io/temporary_path.hpp"
@@ -40,6 +41,7 @@ constexpr auto kIdentityVariables = std::to_array<std::string_view>({"BANYAN_RAN
                                                                      "BANYAN_MEMBER_INDEX",
                                                                      "BANYAN_JOB_ID",
                                                                      "BANYAN_DAEMON_PID",
+                                                                     kReservationVariable,
                                                                      "BANYAN_SESSION_INODE",
                                                                      "BANYAN_SESSION_TOKEN",
                                                                      "BANYAN_SLURM_JOB_ID",
@@ -98,6 +100,14 @@ bool is_stdin_file_or_pipe() {
   return ::fstat(STDIN_FILENO, &input) == 0 && (S_ISREG(input.st_mode) || S_ISFIFO(input.st_mode));
 }
 
+// Inherited settings that describe the ranks of steps. A bound script would hold their resources.
+void remove_step_settings(wire::JobSpecT& script) {
+  script.binding.reset();
+  script.assigned_cpus.clear();
+  script.programs.front()->gpu_binding.reset();
+  script.has_input_for_all_ranks = false;
+}
+
 // Builds the JobPlan of one member.
 class JobPlanner {
  public:
@@ -121,8 +131,10 @@ class JobPlanner {
     }
     job.slurm_job_id = os::find_variable(os::get_environment(), "SLURM_JOB_ID").value_or("");
     job.launch_host = asio::ip::host_name();
-    for (const ProgramRequest& program : assign_program_ranks(
-             request_.programs, JobMap::from_blocks(map).value().get_rank_count())) {
+    job.reserves_slots = request_.reserved_slot_count.has_value();
+    const uint32_t rank_count =
+        job.reserves_slots ? 1 : JobMap::from_blocks(map).value().get_rank_count();
+    for (const ProgramRequest& program : assign_program_ranks(request_.programs, rank_count)) {
       job.programs.push_back(make_program(program));
     }
     job.failure_policy = request_.failure_policy;
@@ -162,6 +174,7 @@ class JobPlanner {
     }
     // A parent would hold its CPUs until the job has ended.
     if (job.binding) job.binding->waits_for_cpus = request_.is_queued && job.parent_job_id == 0;
+    if (job.reserves_slots) remove_step_settings(job);
     job.resource_class = compute_resource_class(job);
     job.is_unbuffered = request_.is_unbuffered;
     job.filter_timeout_ms =

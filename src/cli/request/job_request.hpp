@@ -58,6 +58,7 @@ struct JobRequest {
   bool is_unbuffered = false;
   Duration filter_timeout = std::chrono::milliseconds(wire::JobSpecT().filter_timeout_ms);
   Duration kill_timeout = std::chrono::milliseconds(wire::JobSpecT().kill_timeout_ms);
+  std::optional<uint32_t> reserved_slot_count;  // of each member
   bool is_ensemble = false;
 };
 

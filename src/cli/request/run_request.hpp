@@ -26,6 +26,7 @@ struct RunRequest {
   std::optional<uint32_t> universe_size;
   bool is_mpiexec = false;        // by the name of the command
   bool has_program_file = false;  // --configfile or --multi-prog
+  bool is_step = false;           // tree_path is then the path of a reservation file
   bool is_detached = false;
   bool returns_once_queued = false;
   bool has_labels = false;

@@ -42,6 +42,11 @@ std::string format_placement(const LaunchPlan& plan) {
     const JobMap map = JobMap::from_blocks(job.spec.map).value();
     for (const NodeIndex node : map.get_all_nodes().to_vector()) {
       const IndexSet node_ranks = map.get_ranks(node);
+      if (job.spec.reserves_slots) {
+        rows.push_back({std::to_string(job.spec.member_index), std::to_string(node),
+                        plan.tree.hosts[node], "-", "-",
+                        fmt::format("({} reserved slot(s))", node_ranks.size())});
+      }
       for (const auto& program : job.spec.programs) {
         const IndexSet ranks = IndexSet::from_wire(program->ranks) & node_ranks;
         if (ranks.empty()) continue;

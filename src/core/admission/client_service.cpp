@@ -51,10 +51,7 @@ ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, 
       root_(root),
       queue_(queue),
       ports_(std::move(ports)),
-      description_(load_description(root.control_tree.records)),
-      heartbeat_timer_(root.control_tree.mesh.get_scheduler()),
-      dismissal_timer_(root.control_tree.mesh.get_scheduler()),
-      stop_timer_(root.control_tree.mesh.get_scheduler()) {
+      description_(load_description(root.control_tree.records)) {
   description_.root_host = ports_.root_host;
   description_.knows_stable_protocol = true;
   ports_.set_event_hosts(get_host_names());
@@ -69,9 +66,23 @@ ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, 
     }
     restore_session(submission_id);
   }
+  add_link_handlers();
   add_job_handlers();
   add_tree_handlers();
   add_join_handlers();
+}
+
+ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, Ports ports,
+                             wire::TreeDescriptionT description)
+    : transport_(transport),
+      root_(root),
+      queue_(queue),
+      ports_(std::move(ports)),
+      description_(std::move(description)) {
+  add_link_handlers();
+  add_job_handlers();
+  transport_.set_handler(this);
+  send_heartbeats();
 }
 
 void ClientService::add_job_handlers() {
@@ -133,11 +144,14 @@ void ClientService::add_job_handlers() {
       });
 }
 
-void ClientService::add_tree_handlers() {
+void ClientService::add_link_handlers() {
   requests_.add_handler<wire::ClientHelloT>(std::bind_front(&ClientService::greet_client, this));
   requests_.add_handler<wire::ClientHeartbeat>([](LinkId, const wire::ClientHeartbeat&) {});
   requests_.add_handler<wire::CommitRequestT>(
       std::bind_front(&ClientService::confirm_requests, this));
+}
+
+void ClientService::add_tree_handlers() {
   requests_.add_handler<wire::StatusRequest>([this](LinkId link, const wire::StatusRequest&) {
     ports_.collect_status([this, link](const wire::TreeStatusT& status) {
       for (const Frame& part : make_status_frames(status)) send_frame(link, part);

@@ -49,6 +49,10 @@ class ClientService : private LinkHandler {
   // Attaches `queue` to `root`. On a new root, construct it before the runs are restored.
   ClientService(Transport& transport, Root& root, JobQueue& queue, Ports ports);
 
+  // In a cold launch, whose queue is already attached: accepts clients, which submit steps.
+  ClientService(Transport& transport, Root& root, JobQueue& queue, Ports ports,
+                wire::TreeDescriptionT description);
+
   // On a new root, call this once the runs are restored.
   void accept_clients();
   void release_queue();
@@ -112,6 +116,7 @@ class ClientService : private LinkHandler {
   void on_frame(LinkId link, const Frame& frame) override;
   void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
 
+  void add_link_handlers();
   void add_job_handlers();
   void add_tree_handlers();
   void greet_client(LinkId link, const wire::ClientHelloT& hello);
@@ -181,9 +186,9 @@ class ClientService : private LinkHandler {
   bool awaits_queue_receipt_ = false;  // unless the root's own write succeeds
   bool has_stop_request_ = false;
   bool has_log_receipt_ = false;
-  Timer heartbeat_timer_;
-  Timer dismissal_timer_;
-  Timer stop_timer_;
+  Timer heartbeat_timer_{root_.control_tree.mesh.get_scheduler()};
+  Timer dismissal_timer_{root_.control_tree.mesh.get_scheduler()};
+  Timer stop_timer_{root_.control_tree.mesh.get_scheduler()};
   std::vector<std::function<void()>> log_receipt_tasks_;
   Timer log_receipt_timer_{root_.control_tree.mesh.get_scheduler()};
   // While it is pending, a ClientHello without a version gets no answer.

@@ -46,6 +46,7 @@ uint32_t ClientService::get_silence_count(const Session& session) const {
 }
 
 void ClientService::save_absence(SubmissionId submission_id) {
+  if (!root_.control_tree.mesh.get_node_table().is_resident()) return;
   queue_.get_throttle().run_task([this, submission_id] {
     const auto session = sessions_.find(submission_id);
     const auto* submission = queue_.get_ledger().find_submission(submission_id);

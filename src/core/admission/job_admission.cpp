@@ -40,7 +40,7 @@ bool JobQueue::admit_child_jobs() {
     Job& job = jobs_.at(job_id);
     const JobId parent_id = find_owner_run(job.entry.spec->parent_job_id);
     if (!running_jobs_.contains(parent_id)) continue;
-    if (!job.run_map) {
+    if (!job.run_map && !job.entry.spec->is_step) {
       const bool is_ready = waiting_jobs_.contains(get_queue_key(job)) &&
                             is_waiting_for_slots(job) &&
                             ports_.can_start_job(job.entry.submission_id);
@@ -65,8 +65,8 @@ bool JobQueue::admit_child_jobs() {
                {.exit_status = kLaunchFailureStatus,
                 .reason = fmt::format(
                     "the job can never start: its {} rank(s) need slots of running jobs that all "
-                    "wait for jobs which they have submitted. Run fewer of those at once, or "
-                    "submit this job from outside the tree",
+                    "wait for jobs which they have submitted. Start those with --reserve and "
+                    "omit --tree here, or run fewer of them at once",
                     newest_waiting_job->shape.get_rank_count())});
   }
   return false;
@@ -75,14 +75,16 @@ bool JobQueue::admit_child_jobs() {
 // A job that waits for anything but slots or its launcher lets later ones pass. One that waits for
 // slots lets those of other submissions use only the nodes that it avoids.
 void JobQueue::admit_jobs(const Job* preferred_job) {
-  if (!is_admitting_ || !admit_child_jobs()) return;
+  if (!is_admitting_) return;
+  admit_steps();
+  if (!admit_child_jobs()) return;
   std::optional<IndexSet> spare_nodes;
   std::set<SubmissionId> passed_submissions;
   uint32_t start_count = 0;
   for (auto entry = waiting_jobs_.begin(); entry != waiting_jobs_.end();) {
     const QueueKey key = entry->first;
     Job& job = *(entry++)->second;
-    if (!is_waiting_for_slots(job)) continue;
+    if (job.entry.spec->is_step || !is_waiting_for_slots(job)) continue;
     if (passed_submissions.contains(job.entry.submission_id)) {
       // A member with retries would fail on the spare nodes, before the retries that lead to their
       // drain have run. Last attempts all avoid them.
@@ -125,8 +127,9 @@ void JobQueue::admit_jobs(const Job* preferred_job) {
 // Returns false if the submitter has fixed the job's shape, or `nodes` have too few slots.
 bool JobQueue::reshape_job(Job& job, const IndexSet& nodes) {
   const wire::SubmitOptionsT& options = get_options(job);
-  auto blocks = reshape_map(job.shape, pool_->get_slot_counts(nodes, job.get_resource_class()),
-                            options.reshape_run_size, options.keeps_node_count);
+  auto blocks =
+      reshape_map(job.shape, get_pool(job).get_slot_counts(nodes, job.get_resource_class()),
+                  options.reshape_run_size, options.keeps_node_count);
   if (!blocks) return false;
   job.entry.spec->map = std::move(*blocks);
   job.shape = JobMap::from_blocks(job.entry.spec->map).value_or(JobMap{});
@@ -136,14 +139,15 @@ bool JobQueue::reshape_job(Job& job, const IndexSet& nodes) {
 }
 
 bool JobQueue::refuse_if_oversized(Job& job, bool is_new) {
+  if (job.entry.spec->is_step && refuse_if_orphaned(job)) return true;
   const std::optional<TimePoint> refusal_time = std::exchange(job.refusal_time, std::nullopt);
   const IndexSet excluded_nodes = get_excluded_nodes(job);
-  const IndexSet nodes = pool_->get_live_nodes() - excluded_nodes;
-  const IndexSet open_nodes = nodes - pool_->get_drained_nodes();
+  const IndexSet nodes = get_pool(job).get_live_nodes() - excluded_nodes;
+  const IndexSet open_nodes = nodes - get_pool(job).get_drained_nodes();
   const auto can_hold_job = [&](const IndexSet& candidates) {
     return job.shape.get_rank_count() != 0 &&
-           pool_->can_hold(job.shape, job.get_resource_class(), get_options(job).reshape_run_size,
-                           candidates);
+           get_pool(job).can_hold(job.shape, job.get_resource_class(),
+                                  get_options(job).reshape_run_size, candidates);
   };
   if (job.is_pinned || can_hold_job(open_nodes)) return false;
   // A death changes the job's shape, and a drain alone does not.
@@ -159,13 +163,14 @@ bool JobQueue::refuse_if_oversized(Job& job, bool is_new) {
     result = *job.entry.result;
     result.reason += "; too few nodes are left for a retry";
   } else {
-    const uint32_t slot_count = pool_->get_max_slot_count(nodes, job.get_resource_class());
+    const uint32_t slot_count = get_pool(job).get_max_slot_count(nodes, job.get_resource_class());
     result.reason = fmt::format(
-        "{} rank(s) on {} node(s) do not fit in the tree, which has {} live "
+        "{} rank(s) on {} node(s) do not fit in the {}, which has {} live "
         "node(s){} with at most {} slot(s) each",
-        job.shape.get_rank_count(), job.shape.get_all_nodes().size(), nodes.size(),
-        excluded_nodes.empty() ? "" : " that are not excluded", slot_count);
-    if (slot_count < pool_->get_max_slot_count(nodes, /*resource_class=*/0)) {
+        job.shape.get_rank_count(), job.shape.get_all_nodes().size(),
+        job.entry.spec->is_step ? "reservation" : "tree", nodes.size(),
+        get_options(job).excluded_hosts.empty() ? "" : " that are not excluded", slot_count);
+    if (slot_count < get_pool(job).get_max_slot_count(nodes, /*resource_class=*/0)) {
       result.reason += " that have the GPUs of a rank";
     }
     if (!job.shortage_reason.empty()) result.reason += "; " + job.shortage_reason;
@@ -195,8 +200,8 @@ IndexSet JobQueue::get_avoided_nodes(const Job& job) const {
 // the nodes of get_avoided_nodes takes precedence over excluding all attempted nodes.
 std::optional<IndexSet> JobQueue::select_usable_nodes(const Job& job) const {
   if (job.shape.get_rank_count() == 0) return std::nullopt;
-  const IndexSet live_nodes = pool_->get_live_nodes() - get_excluded_nodes(job);
-  const IndexSet open_nodes = live_nodes - pool_->get_drained_nodes();
+  const IndexSet live_nodes = get_pool(job).get_live_nodes() - get_excluded_nodes(job);
+  const IndexSet open_nodes = live_nodes - get_pool(job).get_drained_nodes();
   const IndexSet avoided_nodes = get_avoided_nodes(job);
   const IndexSet unattempted_nodes = open_nodes - IndexSet::from_wire(job.entry.attempted_nodes);
   const IndexSet non_cause_nodes = open_nodes - IndexSet::from_wire(job.entry.cause_nodes);
@@ -208,8 +213,8 @@ std::optional<IndexSet> JobQueue::select_usable_nodes(const Job& job) const {
   // Nobody could resume a node of a cold launch.
   if (translate_map_) choices.push_back(live_nodes);
   for (IndexSet& nodes : choices) {
-    if (pool_->can_hold(job.shape, job.get_resource_class(), get_options(job).reshape_run_size,
-                        nodes)) {
+    if (get_pool(job).can_hold(job.shape, job.get_resource_class(),
+                               get_options(job).reshape_run_size, nodes)) {
       return std::move(nodes);
     }
   }
@@ -231,14 +236,14 @@ std::vector<std::string> JobQueue::make_run_environment(const Job& job) const {
 
 void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
   const wire::SubmitOptionsT& options = get_options(job);
-  const bool is_resident = !translate_map_;
-  const bool is_first_cold_run = !is_resident && job.entry.run_index == 0;
+  const bool has_client = !translate_map_ || job.entry.spec->is_step;
+  const bool is_first_cold_run = !has_client && job.entry.run_index == 0;
   wire::JobSpecT spec = *job.entry.spec;
   spec.job_id = job.get_run_id();
   spec.map = std::move(blocks);
   spec.environment = make_run_environment(job);
   spec.is_detached = options.is_detached;
-  if (is_resident && !options.is_detached) {
+  if (has_client && !options.is_detached) {
     const size_t stream_count =
         size_t{job.shape.get_all_nodes().size()} * std::max(options.job_count, 1U);
     spec.output_window_bytes = std::clamp(kSubmissionOutputWindowBytes / stream_count,
@@ -248,6 +253,12 @@ void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
   set_run_time_limit(job, spec);
 
   const JobMap map = JobMap::from_blocks(spec.map).value_or(JobMap{});
+  if (spec.reserves_slots) spec.reserved_map = std::exchange(spec.map, {{map.get_node(0), 1, 1}});
+  if (spec.is_step) {
+    spec.child = std::make_unique<wire::ChildJobT>();
+    spec.child->parent_run_id = spec.parent_job_id;
+    spec.child->has_launcher = true;
+  }
   job.entry.start_time_ms = ports_.get_wall_time_ms();
   add_run(job, map);
   recorder_.record_job(job.entry);
@@ -255,7 +266,7 @@ void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
   log_job_event(
       job.entry, "job_started", map.get_all_nodes(),
       fmt::format("attempt {} with {} rank(s)", job.entry.retry_count + 1, map.get_rank_count()));
-  if (is_resident) root_->jobs.report_phase(spec.job_id, wire::Phase::Admitted);
+  if (has_client) root_->jobs.report_phase(spec.job_id, wire::Phase::Admitted);
   root_->jobs.submit_job(std::move(spec),
                          std::chrono::milliseconds(options.launch_timeout_ms) -
                              (is_first_cold_run ? tree_launch_duration_ : Duration()));
@@ -265,8 +276,9 @@ void JobQueue::add_run(Job& job, JobMap map, Duration age) {
   dequeue_job(job);
   running_jobs_.emplace(job.get_run_id(), &job);
   ++run_counts_[job.entry.submission_id];
-  pool_->add_job(map);
+  get_pool(job).add_job(map);
   job.run_map = std::move(map);
+  if (job.entry.spec->reserves_slots) open_reservation(job);
   job.has_freed_slots = false;
   job.input_progress.reset();
   schedule_warning_signal(job, age);
@@ -274,7 +286,7 @@ void JobQueue::add_run(Job& job, JobMap map, Duration age) {
 
 void JobQueue::free_slots(Job& job) {
   if (!job.run_map || std::exchange(job.has_freed_slots, true)) return;
-  pool_->free_slots(*job.run_map);
+  get_pool(job).free_slots(*job.run_map);
   child_admission_->update_slots(job.get_run_id());
   rank_limits_.release_resources(job.get_run_id(), job.get_resource_class(),
                                  job.run_map->get_all_nodes());

@@ -100,7 +100,7 @@ void JobQueue::unblock_jobs(SubmissionId submission_id) {
   for (const JobId job_id : ledger_.find_submission(submission_id)->job_ids) {
     Job* job = find_job(job_id);
     if (job != nullptr && blocked_jobs_.erase(job->entry.order) != 0) {
-      waiting_jobs_.emplace(get_queue_key(*job), job);
+      enqueue_job(*job);
     }
   }
   schedule_admission();

@@ -9,7 +9,7 @@
 
 #include <set>
 
-#include "core/admission/log_throttle.hpp"
+#include "core/collectives/log_throttle.hpp"
 #include "core/collectives/record_store.hpp"
 #include "wire/job_ledger_generated.h"
 

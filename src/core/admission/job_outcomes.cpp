@@ -77,9 +77,11 @@ void JobQueue::handle_input_consumed(Job& job, wire::InputConsumedT message) {
 }
 
 void JobQueue::end_run(Job& job, wire::JobFinishedT result) {
+  close_reservation(job);
+  job.reservation.reset();
   free_slots(job);
   const JobMap map = std::exchange(job.run_map, std::nullopt).value_or(JobMap{});
-  pool_->remove_job(map);
+  get_pool(job).remove_job(map);
   job.warning_timer.cancel();
   running_jobs_.erase(job.get_run_id());
   if (--run_counts_.at(job.entry.submission_id) == 0) run_counts_.erase(job.entry.submission_id);
@@ -95,7 +97,7 @@ void JobQueue::end_run(Job& job, wire::JobFinishedT result) {
     return;
   }
   result.nodes = map.get_all_nodes().to_wire();
-  if (!job.entry.is_cancelled) record_node_outcome(job, result);
+  if (!job.entry.is_cancelled && !job.entry.spec->is_step) record_node_outcome(job, result);
   end_attempt(job, result);
 }
 
@@ -116,21 +118,26 @@ void JobQueue::record_node_outcome(const Job& job, const wire::JobFinishedT& res
 }
 
 void JobQueue::record_shortage(NodeIndex node, const wire::JobRefusedT& refusal) {
-  if (refusal.resource_class == 0) return;
   Job* job = find_running_job(refusal.job_id);
+  if (refusal.resource_class == 0) {
+    // A reservation does not know the load of other jobs, so it cannot wait for less of it.
+    if (job != nullptr && job->entry.spec->is_step) job->is_overloading_node = true;
+    return;
+  }
   const uint32_t own_rank_count =
       job != nullptr && job->run_map ? job->run_map->get_ranks(node).size() : 0;
-  rank_limits_.record_refusal(node, refusal, pool_->get_rank_count(node) > own_rank_count);
+  const NodePool& pool = job != nullptr ? get_pool(*job) : *pool_;
+  rank_limits_.record_refusal(node, refusal, pool.get_rank_count(node) > own_rank_count);
   if (job != nullptr) job->lacks_resources = refusal.shortage_kind == wire::ShortageKind::Permanent;
 }
 
 void JobQueue::handle_refusal(Job& job, const wire::JobFinishedT& result) {
   const bool lacks_resources = std::exchange(job.lacks_resources, false);
-  if (lacks_resources && job.is_pinned) {
+  if ((lacks_resources && job.is_pinned) || std::exchange(job.is_overloading_node, false)) {
     end_attempt(job, result);
     return;
   }
-  pool_->limit_load(IndexSet::from_wire(result.cause_nodes), result.node_job_capacity);
+  get_pool(job).limit_load(IndexSet::from_wire(result.cause_nodes), result.node_job_capacity);
   job.entry.start_time_ms = 0;
   requeue_job(job);
   log_job_event(job.entry, "job_queued", IndexSet::from_wire(result.cause_nodes), result.reason);
@@ -178,7 +185,7 @@ void JobQueue::end_attempt(Job& job, const wire::JobFinishedT& result) {
 void JobQueue::requeue_job(Job& job) {
   ++job.entry.run_index;
   save_job(job);
-  waiting_jobs_.emplace(get_queue_key(job), &job);
+  enqueue_job(job);
   schedule_admission();
   ports_.on_job_requeued();
 }
@@ -209,6 +216,7 @@ void JobQueue::finish_job(Job& job, wire::JobFinishedT result) {
     result.output_patterns.push_back(pattern);
   }
   if (!get_options(job).is_detached) --attached_job_count_;
+  if (job.parent_reservation) job.parent_reservation->step_ids.erase(entry.job_id);
   dequeue_job(job);
   jobs_.erase(entry.job_id);
   schedule_admission();

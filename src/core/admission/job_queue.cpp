@@ -48,6 +48,10 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
     Job* job = find_running_job(run_id);
     if (job == nullptr) return;
     avoid_nodes(*job, cause_nodes);
+    if (job->reservation) {
+      close_reservation(*job);  // its slots are in use until the run has finished
+      return;
+    }
     // Precedes the spec of the next job on these slots. A new root gets the vote again.
     if (job->run_map) {
       root_->control_tree.announcer.announce_frame(
@@ -85,12 +89,13 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
 ChildAdmission::Ports JobQueue::make_child_ports() {
   const auto get_owner = [this](JobId run_id) {
     const Job& job = *running_jobs_.at(run_id);
-    return ChildAdmission::Owner{
-        .pool = *pool_,
-        .held_map = job.run_map && !job.has_freed_slots ? &*job.run_map : nullptr,
-        .excluded_nodes = get_excluded_nodes(job),
-        .launch_timeout = milliseconds(get_options(job).launch_timeout_ms),
-        .is_suspended = is_suspended(job)};
+    return ChildAdmission::Owner{.pool = job.reservation ? job.reservation->pool : get_pool(job),
+                                 .held_map = job.run_map && !job.has_freed_slots && !job.reservation
+                                                 ? &*job.run_map
+                                                 : nullptr,
+                                 .excluded_nodes = get_excluded_nodes(job),
+                                 .launch_timeout = milliseconds(get_options(job).launch_timeout_ms),
+                                 .is_suspended = is_suspended(job)};
   };
   return {.get_owner = get_owner,
           .get_environment =
@@ -182,9 +187,15 @@ void JobQueue::attach_resident_tree(Root& root, std::vector<uint32_t> slot_count
   for (const auto& [submission_id, submission] : ledger_.get_submissions()) {
     if (submission.unfinished_count != 0) add_dependencies(submission_id);
   }
+  // A step follows the job that reserves its slots.
+  std::map<uint64_t, wire::JobEntryT*> entries_by_order;
   for (auto& [job_id, entry] : ledger_.get_jobs()) {
-    if (!entry.spec) continue;
-    Job& job = track_job(entry, ledger_.get_age(job_id) + milliseconds(entry.previous_age_ms));
+    if (entry.spec) entries_by_order.emplace(entry.order, &entry);
+  }
+  for (const auto& [order, unfinished_entry] : entries_by_order) {
+    wire::JobEntryT& entry = *unfinished_entry;
+    Job& job =
+        track_job(entry, ledger_.get_age(entry.job_id) + milliseconds(entry.previous_age_ms));
     if (auto run = root.jobs.find_recorded_run(job.get_run_id())) {
       entry.start_time_ms = ports_.get_wall_time_ms() - run->age / milliseconds(1);
       add_run(job, std::move(run->map), run->age);
@@ -283,8 +294,9 @@ void JobQueue::add_job(SubmissionId submission_id, wire::JobSpecT spec) {
         {.exit_status = kLaunchFailureStatus,
          .reason =
              "the job can never start: it depends on the job that waits for it; add --detach"});
-  } else if (root_ != nullptr &&
-             (translate_map_ ? pin_job(job) : !refuse_if_oversized(job, /*is_new=*/true))) {
+  } else if (root_ != nullptr && (translate_map_ && !job.entry.spec->is_step
+                                      ? pin_job(job)
+                                      : !refuse_if_oversized(job, /*is_new=*/true))) {
     if (waiting_jobs_.size() == 1 || is_last) {
       admit_jobs(open->second.has_found_tree_idle ? &job : nullptr);
     } else {
@@ -301,8 +313,9 @@ JobQueue::Job& JobQueue::track_job(wire::JobEntryT& entry, Duration age) {
   if (is_blocked(entry.submission_id)) {
     blocked_jobs_.emplace(entry.order, &job);
   } else {
-    waiting_jobs_.emplace(get_queue_key(job), &job);
+    enqueue_job(job);
   }
+  if (entry.spec->is_step) attach_step(job);
   if (!get_options(job).is_detached) {
     ++attached_job_count_;
     if (entry.spec->parent_job_id != 0) child_jobs_.emplace(entry.order, entry.job_id);
@@ -311,7 +324,13 @@ JobQueue::Job& JobQueue::track_job(wire::JobEntryT& entry, Duration age) {
   return job;
 }
 
+void JobQueue::enqueue_job(Job& job) {
+  waiting_jobs_.emplace(get_queue_key(job), &job);
+  if (job.entry.spec->is_step) waiting_steps_.emplace(get_queue_key(job), &job);
+}
+
 void JobQueue::dequeue_job(const Job& job) {
+  waiting_steps_.erase(get_queue_key(job));
   waiting_jobs_.erase(get_queue_key(job));
   blocked_jobs_.erase(job.entry.order);
 }
@@ -376,12 +395,16 @@ void JobQueue::report_waiting_jobs(SubmissionId submission_id) {
   const char* resource = first.refusal_time         ? "dead nodes to be replaced"
                          : first.needs_drained_node ? "drained nodes to be resumed"
                                                     : "free slots";
+  const std::string cause =
+      first.entry.spec->is_step
+          ? "the slots of other steps"
+          : fmt::format("{} (position {} in the queue)", resource, find_queue_position(first));
   const std::string text = fmt::format(
       "{}waiting for {}",
       job_ids.size() == 1 ? "" : fmt::format("{} of {} members are ", jobs.size(), job_ids.size()),
       dependencies != pending_dependencies_.end()
           ? fmt::format("{} other job(s) to succeed", dependencies->second.size())
-          : fmt::format("{} (position {} in the queue)", resource, find_queue_position(first)));
+          : cause);
   log_job_event(first.entry, "job_queued", {}, text);
   send_warning(first, text);
 }
@@ -509,12 +532,15 @@ const wire::SubmitOptionsT& JobQueue::get_options(const Job& job) const {
 }
 
 IndexSet JobQueue::get_excluded_nodes(const Job& job) const {
+  const auto& reservation = job.reservation ? job.reservation : job.parent_reservation;
+  IndexSet unreserved_nodes =
+      reservation ? root_->control_tree.mesh.get_all_nodes() - reservation->nodes : IndexSet();
   const std::vector<std::string>& hosts = get_options(job).excluded_hosts;
-  if (hosts.empty()) return {};
+  if (hosts.empty()) return unreserved_nodes;
   if (!host_index_) host_index_.emplace(ports_.get_host_names());
   const auto [entry, is_new] = excluded_nodes_.try_emplace(job.entry.submission_id);
   if (is_new) entry->second = host_index_->find_nodes(hosts);
-  return entry->second;
+  return entry->second | unreserved_nodes;
 }
 
 const std::string& JobQueue::get_name(const wire::JobEntryT& entry) const {

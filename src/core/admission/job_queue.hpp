@@ -106,6 +106,7 @@ class JobQueue {
   std::vector<JobId> get_unfinished_jobs() const;
   // A connected submitter has announced detached jobs that have not arrived.
   bool expects_detached_jobs() const;
+  bool is_step(JobId run_id) const;
   bool is_idle() const { return jobs_.empty(); }
   bool has_only_waiting_detached_jobs() const;
   bool has_running_job(SubmissionId id) const { return run_counts_.contains(id); }
@@ -115,6 +116,13 @@ class JobQueue {
   std::unique_ptr<wire::JobSummaryT> summarize_job(const wire::JobEntryT& entry) const;
 
  private:
+  // The slots of a run that reserves them.
+  struct Reservation {
+    NodePool pool;
+    IndexSet nodes;
+    std::set<JobId> step_ids;  // unfinished
+    bool is_closed = false;    // its script has ended
+  };
   // An unfinished job.
   struct Job {
     Job(wire::JobEntryT& entry, Scheduler& scheduler);
@@ -123,7 +131,9 @@ class JobQueue {
 
     wire::JobEntryT& entry;
     JobMap shape;
-    std::optional<JobMap> run_map;  // while it runs
+    std::optional<JobMap> run_map;                    // while it runs
+    std::shared_ptr<Reservation> reservation;         // likewise, if it reserves slots
+    std::shared_ptr<Reservation> parent_reservation;  // of a step, unless that had ended before
     bool has_freed_slots = false;
     bool is_pinned = false;  // to the nodes of `shape`
     bool needs_drained_node = false;
@@ -131,8 +141,9 @@ class JobQueue {
     bool is_withdrawn = false;              // its run was interrupted before any rank started
     bool is_warning_due = false;
     int32_t priority = 0;
-    bool lacks_resources = false;  // a node of its last run can never hold its ranks
-    std::string shortage_reason;   // of the last such run
+    bool lacks_resources = false;      // a node of its last run can never hold its ranks
+    bool is_overloading_node = false;  // a step whose last run a node has refused for its load
+    std::string shortage_reason;       // of the last such run
     TimePoint submission_time;
     InputHistory input;
     std::optional<InputProgress> input_progress;  // of the run, from its first report
@@ -168,6 +179,7 @@ class JobQueue {
   void attach_root(Root& root, std::vector<uint32_t> slot_counts);
   ChildAdmission::Ports make_child_ports();
   Job& track_job(wire::JobEntryT& entry, Duration age);
+  void enqueue_job(Job& job);
   // Takes the job out of waiting_jobs_ or blocked_jobs_.
   void dequeue_job(const Job& job);
   void save_job(const Job& job);
@@ -210,6 +222,17 @@ class JobQueue {
   void deliver_input(const Job& job, const Frame& frame);
   void handle_input_progress(NodeIndex origin, const wire::InputProgressT& report);
   void report_input_progress(Job& job);
+
+  // The one that has the job's slots.
+  NodePool& get_pool(const Job& job);
+  const NodePool& get_pool(const Job& job) const;
+  void open_reservation(Job& job);
+  // Ends the steps, and refuses later ones.
+  void close_reservation(Job& job);
+  void attach_step(Job& job);
+  bool refuse_if_orphaned(Job& job);
+  std::optional<std::vector<wire::MapBlock>> place_step(const Job& job, const IndexSet& nodes);
+  void admit_steps();
 
   bool is_waiting_for_slots(const Job& job) const;
   bool admit_child_jobs();
@@ -267,7 +290,8 @@ class JobQueue {
   std::map<JobId, Job> jobs_;
   size_t attached_job_count_ = 0;  // of jobs_
   std::map<QueueKey, Job*> waiting_jobs_;
-  std::map<uint64_t, Job*> blocked_jobs_;  // by order
+  std::map<QueueKey, Job*> waiting_steps_;  // those of waiting_jobs_
+  std::map<uint64_t, Job*> blocked_jobs_;   // by order
   // The unfinished dependencies of each submission that has one, and the same by job.
   std::map<SubmissionId, std::set<JobId>> pending_dependencies_;
   std::set<std::pair<JobId, SubmissionId>> dependents_;

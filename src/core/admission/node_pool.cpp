@@ -28,6 +28,14 @@ NodePool::NodePool(ControlTree& tree, DecisionLog& decision_log, const RankLimit
   }
 }
 
+NodePool::NodePool(ControlTree& tree, DecisionLog& decision_log, const RankLimits& rank_limits,
+                   const JobMap& map)
+    : tree_(tree), decision_log_(decision_log), rank_limits_(rank_limits) {
+  add_slots(map);
+  rank_counts_.resize(slot_counts_.size());
+  job_counts_.resize(slot_counts_.size());
+}
+
 void NodePool::add_slots(const JobMap& map) { add_rank_counts(map, slot_counts_); }
 
 void NodePool::update_nodes(ResidentNodes nodes) {
@@ -80,6 +88,15 @@ std::vector<uint32_t> NodePool::get_slot_counts(const IndexSet& nodes,
   std::vector<uint32_t> counts(slot_counts_.size());
   for (const NodeIndex node : nodes.to_vector()) {
     counts[node] = get_slot_count(node, resource_class);
+  }
+  return counts;
+}
+
+std::vector<uint32_t> NodePool::get_free_slot_counts(const IndexSet& nodes,
+                                                     uint64_t resource_class) const {
+  std::vector<uint32_t> counts(slot_counts_.size());
+  for (const NodeIndex node : nodes.to_vector()) {
+    counts[node] = get_free_slot_count(node, resource_class);
   }
   return counts;
 }

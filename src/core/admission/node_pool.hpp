@@ -30,6 +30,10 @@ class NodePool final : public SlotPool {
   NodePool(ControlTree& tree, DecisionLog& decision_log, const RankLimits& rank_limits,
            std::vector<uint32_t> slot_counts);
 
+  // Has the slots of `map`, none of which a drain affects.
+  NodePool(ControlTree& tree, DecisionLog& decision_log, const RankLimits& rank_limits,
+           const JobMap& map);
+
   // Adds a slot for each rank of `map`.
   void add_slots(const JobMap& map);
   void update_nodes(ResidentNodes nodes);
@@ -39,6 +43,7 @@ class NodePool final : public SlotPool {
   IndexSet get_reserve_nodes() const override;
   // Indexed by node; 0 outside of `nodes`.
   std::vector<uint32_t> get_slot_counts(const IndexSet& nodes, uint64_t resource_class) const;
+  std::vector<uint32_t> get_free_slot_counts(const IndexSet& nodes, uint64_t resource_class) const;
   uint32_t get_max_slot_count(const IndexSet& nodes, uint64_t resource_class) const;
   // Those that have a job, also if they are dead.
   IndexSet find_job_nodes() const;

@@ -260,8 +260,11 @@ void JobCoordinator::signal_job(const wire::SignalJobT& request) {
   announce_frame(*run, make_frame(request));
   const bool stops_ranks = request.signal_number == SIGSTOP || request.signal_number == SIGTSTP;
   for (const Run* child : list_children(*run)) {
-    // A child with a launcher gets the signal from that process, which is one of its parent's.
-    if (!is_spawned(child->job.spec) || (child->phase == Phase::kEnding && stops_ranks)) continue;
+    // A child with a launcher gets the signal from that process, which is one of its parent's,
+    // unless the signal stops or continues the process.
+    const bool is_forwarded = !is_spawned(child->job.spec) && request.signal_number != SIGSTOP &&
+                              request.signal_number != SIGCONT;
+    if (is_forwarded || (child->phase == Phase::kEnding && stops_ranks)) continue;
     signal_job({.job_id = child->job.id,
                 .signal_number = request.signal_number,
                 .request_id = request.request_id});
@@ -483,7 +486,11 @@ void JobCoordinator::start_end_timeout(Run& run, Duration kill_timeout) {
 void JobCoordinator::finish_job(Run& run) {
   run.is_finish_deferred = run.lease_timer.is_pending() || run.exit_report_timer.is_pending() ||
                            !run.family.child_ids.empty();
-  if (run.is_finish_deferred) return;
+  if (run.is_finish_deferred) {
+    // Its steps end with its script.
+    if (run.job.spec.reserves_slots) ports_.on_ranks_exited(run.job.id, {});
+    return;
+  }
   send_warnings(run);
   const bool is_cut_short = std::exchange(run.phase, Phase::kFinished) == Phase::kEnding ||
                             run.get_lost_nodes() == run.job.map.get_all_nodes();

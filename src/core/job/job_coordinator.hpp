@@ -67,7 +67,7 @@ class JobCoordinator {
   };
 
   struct RecordedRun {
-    JobMap map;
+    JobMap map;  // of its slots
     Duration age;
   };
 

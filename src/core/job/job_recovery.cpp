@@ -72,7 +72,8 @@ void JobCoordinator::erase_record(JobId job_id) {
 
 std::optional<JobCoordinator::RecordedRun> JobCoordinator::find_recorded_run(JobId job_id) const {
   const auto spec = find_spec(tree_.records, job_id);
-  auto map = spec ? JobMap::from_blocks(spec->map) : std::nullopt;
+  auto map = spec ? JobMap::from_blocks(spec->reserves_slots ? spec->reserved_map : spec->map)
+                  : std::nullopt;
   if (!map) return std::nullopt;
   return RecordedRun{std::move(*map), tree_.records.get_age(get_record_key(job_id))};
 }

@@ -9,6 +9,7 @@
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
 #include "daemon/node/exit_reporter.hpp"
+#include "daemon/node/reservation_files.hpp"
 #include "daemon/node/root_host.hpp"
 #include "daemon/node/shared_segment.hpp"
 #include "daemon/ranks/input_front_end.hpp"
@@ -65,6 +66,7 @@ class Daemon {
   [[noreturn]] void run_until_exit(const wire::TicketT& ticket, spawn::ForkSockets root_sockets) {
     if (const auto reason = os::check_descriptor_limit(/*rank_count=*/0)) fail_launch(*reason);
     node_environment_ = get_node_environment(ticket);
+    key_ = ticket.key;
     if (ticket.options->is_resident) {
       root_host_.emplace(ticket, process_.event_log.get_directory());
       process_.event_log.open_directory();
@@ -242,6 +244,8 @@ class Daemon {
                                process_.bootstrap->get_network().is_loopback_only()));
     rank_host_->add_front_end(
         input_front_end_.emplace(process_.context, node_->job_runner, node_->job_table));
+    rank_host_->add_front_end(
+        reservation_files_.emplace(*process_.mesh, node_->job_table, std::move(key_)));
     node_->job_runner.set_rank_host(*rank_host_);
     node_->job_runner.set_capacity_check(&find_descriptor_shortage);
     node_->job_runner.set_start_handler([this, has_joined = first_view.has_value()] {
@@ -257,6 +261,7 @@ class Daemon {
   os::Watchdog& watchdog_;
   membership::LeaseGuard lease_;
   NodeEnvironment node_environment_;  // until rank_host_ takes it
+  std::vector<uint8_t> key_;          // until reservation_files_ takes it
   TreeProcess process_;
   Timer launch_lease_timer_{process_.scheduler};
   DescriptorWatch descriptor_watch_{process_.scheduler,
@@ -269,6 +274,7 @@ class Daemon {
   std::optional<RankSessionServer> sessions_;
   std::optional<MpiFrontEnd> mpi_front_end_;
   std::optional<InputFrontEnd> input_front_end_;
+  std::optional<ReservationFiles> reservation_files_;
   std::optional<FileBroadcaster> file_broadcaster_;
   std::optional<ProcessRankHost> rank_host_;
   std::optional<RootHost> root_host_;

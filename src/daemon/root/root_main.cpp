@@ -63,8 +63,11 @@ class RootProcess {
     process_.scheduler.schedule_task(tree.options->is_resident ? Duration() : kStatusServerDelay,
                                      [this] { start_status_server(); });
     requests_.add_handler<wire::DetachTree>([this](const wire::DetachTree&) { detach_launcher(); });
-    requests_.add_handler<wire::JobSpecT>(
-        [this](const wire::JobSpecT& spec) { queue_.add_job(kColdSubmissionId, spec); });
+    requests_.add_handler<wire::JobSpecT>([this](const wire::JobSpecT& spec) {
+      has_reservations_ |= spec.reserves_slots;
+      serve_steps();
+      queue_.add_job(kColdSubmissionId, spec);
+    });
     requests_.add_handler<wire::AbortJobT>([this](const wire::AbortJobT& request) {
       const std::optional<JobId> run_id = queue_.find_run_id(request.job_id);
       queue_.abort_job(request);
@@ -138,17 +141,27 @@ class RootProcess {
   // The jobs of a cold launch.
   static constexpr SubmissionId kColdSubmissionId = 1;
 
+  // Null for the launcher of a cold launch.
+  ClientService* find_client_service(SubmissionId submission_id) {
+    if (clients_) return &*clients_;
+    return step_clients_ && submission_id != kColdSubmissionId ? &*step_clients_ : nullptr;
+  }
+
   JobQueue::Ports make_queue_ports() {
     return {.send_to_submitter = std::bind_front(&RootProcess::send_to_submitter, this),
             .get_wall_time_ms = &get_wall_time_ms,
             .flush_events = std::bind_front(&RootProcess::flush_event_log, this),
             .can_start_job =
                 [this](SubmissionId id) {
+                  const ClientService* service = find_client_service(id);
                   return !(slurm_job_ && slurm_job_->is_checking_termination()) &&
-                         (!clients_ || clients_->can_start_job(id));
+                         (service == nullptr || service->can_start_job(id));
                 },
             .is_output_pending =
-                [this](SubmissionId id) { return clients_ && clients_->is_output_pending(id); },
+                [this](SubmissionId id) {
+                  const ClientService* service = find_client_service(id);
+                  return service != nullptr && service->is_output_pending(id);
+                },
             .on_run_terminated = [this] { check_slurm_termination(); },
             .on_job_requeued =
                 [this] {
@@ -286,7 +299,11 @@ class RootProcess {
     ports = queue_.add_coordinator_ports(std::move(ports));
     if (is_resident_ || !has_event_log_) return ports;
     held_results_.emplace(ports.send_to_launcher);
-    ports.send_to_launcher = std::bind_front(&HeldResults::route_frame, &*held_results_);
+    ports.send_to_launcher = [this, route_frame = ports.send_to_launcher](JobId run_id,
+                                                                          const Frame& frame) {
+      queue_.is_step(run_id) ? route_frame(run_id, frame)
+                             : held_results_->route_frame(run_id, frame);
+    };
     return ports;
   }
 
@@ -361,6 +378,7 @@ class RootProcess {
     }
     launcher_->expect_results(job_count_);
     launcher_->send_frame(make_frame(wire::PhaseEndedT{.phase = wire::Phase::TreeCommitted}));
+    serve_steps();
     queue_.start_cold_tree(*root_, std::bind_front(&Bootstrap::translate_map, &*process_.bootstrap),
                            list_slot_counts(host_slot_counts_),
                            list_slot_counts(host_child_slot_counts_));
@@ -373,16 +391,29 @@ class RootProcess {
     return counts;
   }
 
+  wire::TreeDescriptionT make_description() {
+    return {.version = std::string(get_version()),
+            .root_host = asio::ip::host_name(),
+            .hosts = get_host_names(),
+            .slot_counts = list_slot_counts(host_slot_counts_),
+            .launch_host = asio::ip::host_name(),
+            .interface = tree_options_.interface,
+            .first_port = tree_options_.first_port,
+            .last_port = tree_options_.last_port,
+            .queue_id = queue_owner_.queue_id,
+            .queue_generation = queue_owner_.generation};
+  }
+
+  // A cold launch accepts clients only once its tree has formed, and a job reserves slots.
+  void serve_steps() {
+    if (!has_reservations_ || !root_ || step_clients_) return;
+    step_clients_.emplace(
+        create_client_transport(process_.mesh->get_entry(kRootNode).incarnation), *root_, queue_,
+        ClientService::Ports{.max_link_count = get_max_client_count()}, make_description());
+  }
+
   void start_resident_tree(const NodeTable& table) {
-    wire::TreeDescriptionT description{.version = std::string(get_version()),
-                                       .hosts = get_host_names(),
-                                       .launch_host = asio::ip::host_name(),
-                                       .interface = tree_options_.interface,
-                                       .first_port = tree_options_.first_port,
-                                       .last_port = tree_options_.last_port,
-                                       .queue_id = queue_owner_.queue_id,
-                                       .queue_generation = queue_owner_.generation};
-    description.slot_counts = list_slot_counts(host_slot_counts_);
+    wire::TreeDescriptionT description = make_description();
     description.spare_node_count = tree_options_.spare_node_count;
     description.regular_node_count = regular_node_count_;
     ClientService::save_description(*root_, description);
@@ -412,14 +443,18 @@ class RootProcess {
     });
   }
 
-  void create_client_service(uint64_t incarnation) {
+  Transport& create_client_transport(uint64_t incarnation) {
     client_transport_.emplace(
         process_.context, process_.bootstrap->get_key(), [this]() -> Transport& {
           return process_.bootstrap->get_network().get_transport(net::Service::kClient);
         });
     client_transport_->enable_incoming_links(incarnation);
+    return *client_transport_;
+  }
+
+  void create_client_service(uint64_t incarnation) {
     clients_.emplace(
-        *client_transport_, *root_, queue_,
+        create_client_transport(incarnation), *root_, queue_,
         ClientService::Ports{
             .collect_status = std::bind_front(&RootProcess::collect_status, this),
             .read_event_log = std::bind_front(&RootProcess::read_event_log, this),
@@ -500,8 +535,8 @@ class RootProcess {
   }
 
   void send_to_submitter(SubmissionId submission_id, JobId job_id, const Frame& frame) {
-    if (clients_) {
-      clients_->route_job_frame(submission_id, job_id, frame);
+    if (ClientService* service = find_client_service(submission_id)) {
+      service->route_job_frame(submission_id, job_id, frame);
       return;
     }
     if (has_event_log_ && frame.type == kFrameType<wire::JobFinished> && queue_.is_idle()) {
@@ -541,6 +576,7 @@ class RootProcess {
   wire::SpawnMethod spawn_method_{};
   bool is_resident_ = false;
   bool has_event_log_ = false;
+  bool has_reservations_ = false;
   std::map<std::string, uint32_t> host_slot_counts_;
   std::map<std::string, uint32_t> host_child_slot_counts_;
   wire::TreeOptionsT tree_options_;
@@ -550,7 +586,8 @@ class RootProcess {
   std::optional<HeldResults> held_results_;
   std::optional<Root> root_;
   std::optional<net::LocalLinkTransport> client_transport_;
-  std::optional<ClientService> clients_;
+  std::optional<ClientService> clients_;       // of a resident tree
+  std::optional<ClientService> step_clients_;  // of a cold launch
   std::optional<StatusServer> status_server_;
   std::optional<SigtermWatch> sigterm_watch_;
   std::optional<SlurmJobMonitor> slurm_job_;

@@ -18,7 +18,7 @@
 namespace banyan::os {
 namespace {
 
-constexpr const char* kMpiDirectoryPrefix = "/banyan-mpi-";
+constexpr const char* kMpiDirectoryPrefix = "banyan-mpi-";
 constexpr size_t kMaxPathCount = 4096;
 constexpr int kMaxOpenDirectoryCount = 16;
 constexpr int kMaxRemovalPassCount = 100;  // some files may be impossible to remove
@@ -58,18 +58,20 @@ void remove_tree(const Slot& slot) {
 
 }  // namespace
 
-std::string make_mpi_directory_path() {
+std::string make_local_temporary_path(std::string_view name_prefix) {
   const auto* parent = std::ranges::find_if(kLocalTemporaryDirectories, [](const char* path) {
     return ::access(path, W_OK | X_OK) == 0;
   });
   // The directory's creation reports the error, if a rank needs it.
   if (parent == kLocalTemporaryDirectories.end()) parent = kLocalTemporaryDirectories.begin();
-  return fmt::format("{}{}{:016x}", *parent, kMpiDirectoryPrefix, generate_random_id());
+  return fmt::format("{}/{}{:016x}", *parent, name_prefix, generate_random_id());
 }
+
+std::string make_mpi_directory_path() { return make_local_temporary_path(kMpiDirectoryPrefix); }
 
 bool is_mpi_directory_path(std::string_view path) {
   return std::ranges::any_of(kLocalTemporaryDirectories, [&](std::string_view parent) {
-    return path.starts_with(parent) && path.substr(parent.size()).starts_with(kMpiDirectoryPrefix);
+    return path.starts_with(fmt::format("{}/{}", parent, kMpiDirectoryPrefix));
   });
 }
 

@@ -12,8 +12,9 @@ namespace banyan::os {
 // In order of preference. Not TMPDIR, which is often on the shared file system.
 inline constexpr std::array kLocalTemporaryDirectories{"/dev/shm", "/tmp", "/var/tmp"};
 
-// A new path for the directory of one job's MPI files on this node, in the first writable one of
-// kLocalTemporaryDirectories.
+// A new path in the first writable one of kLocalTemporaryDirectories.
+std::string make_local_temporary_path(std::string_view name_prefix);
+// Such a path for the directory of one job's MPI files on this node.
 std::string make_mpi_directory_path();
 // Whether `path` is, or is below, a result of make_mpi_directory_path on any node.
 bool is_mpi_directory_path(std::string_view path);

@@ -1,0 +1,53 @@
+#include "daemon/node/reservation_files.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "core/base/version.hpp"
+#include "core/job/reservation.hpp"
+#include "os/io/io.hpp"
+#include "os/io/system_error.hpp"
+#include "wire/reservation_generated.h"
+
+namespace banyan {
+namespace {
+
+std::unique_ptr<wire::RootEntryT> make_contact(const NodeEntry& entry) {
+  auto contact = std::make_unique<wire::RootEntryT>();
+  contact->endpoint = std::make_unique<Endpoint>(entry.endpoint);
+  contact->incarnation = entry.incarnation;
+  return contact;
+}
+
+}  // namespace
+
+ReservationFiles::ReservationFiles(const Mesh& mesh, JobTable& job_table, std::vector<uint8_t> key)
+    : mesh_(mesh), key_(std::move(key)) {
+  job_table.add_observer(*this);
+}
+
+void ReservationFiles::attach_rank(const Job& job, Rank /*rank*/, RankInheritance& inheritance) {
+  if (!job.spec.reserves_slots) return;
+  wire::ReservationT reservation;
+  reservation.version = get_version();
+  reservation.run_id = job.id;
+  reservation.reserved_map = job.spec.reserved_map;
+  reservation.key = key_;
+  reservation.root = make_contact(mesh_.get_entry(kRootNode));
+  if (mesh_.get_node_table().is_resident()) {
+    reservation.daemon = make_contact(mesh_.get_entry(mesh_.get_self()));
+    reservation.daemon_node = mesh_.get_self();
+  }
+  const std::string path = os::make_local_temporary_path("banyan-reservation-");
+  files_.try_emplace(job.id, path);
+  const os::FileDescriptor file(
+      os::check_result(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600),
+                       "cannot create the reservation file"));
+  if (const int error_number = os::write_fully(
+          file.get(), as_string_view(encode_frame(make_frame(reservation)).get_span()))) {
+    throw std::system_error(error_number, std::generic_category(), "cannot write " + path);
+  }
+  inheritance.environment.push_back(fmt::format("{}={}", kReservationVariable, path));
+}
+
+}  // namespace banyan

@@ -28,6 +28,7 @@ void exit_with_usage(int exit_status) {
       "  --fence-count N       rounds of puts, a fence and reads, each with new keys; default: 1\n"
       "  --uneven-sizes        sizes vary from 1/32 to 32 times that, with about the same mean\n"
       "  --prefetch            name the peers with banyan_prefetch first\n"
+      "  --pause-interval N    one daemon in N, on average, pauses for 3 s before the fence\n"
       "  --hold-s SECONDS      sleep at the end\n"
       "  --seed N              default: 0\n",
       exit_status == 0 ? stdout : stderr);

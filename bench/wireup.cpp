@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <string_view>
@@ -30,6 +31,7 @@ struct WireupOptions {
   bool has_uneven_sizes = false;
   bool is_prefetched = false;
   unsigned hold_time_s = 0;
+  uint32_t pause_interval = 0;
   uint64_t seed = 0;
 };
 
@@ -43,7 +45,7 @@ ReadPattern parse_pattern(std::string_view name) {
 }
 
 WireupOptions parse_options(int argc, char** argv) {
-  const std::array<option, 12> definitions{{{"pattern", required_argument, nullptr, 'p'},
+  const std::array<option, 13> definitions{{{"pattern", required_argument, nullptr, 'p'},
                                             {"read-count", required_argument, nullptr, 'r'},
                                             {"reader-interval", required_argument, nullptr, 'i'},
                                             {"key-count", required_argument, nullptr, 'k'},
@@ -52,6 +54,7 @@ WireupOptions parse_options(int argc, char** argv) {
                                             {"uneven-sizes", no_argument, nullptr, 'u'},
                                             {"prefetch", no_argument, nullptr, 'f'},
                                             {"hold-s", required_argument, nullptr, 'o'},
+                                            {"pause-interval", required_argument, nullptr, 'a'},
                                             {"seed", required_argument, nullptr, 's'},
                                             {"help", no_argument, nullptr, 'h'},
                                             {}}};
@@ -85,6 +88,9 @@ WireupOptions parse_options(int argc, char** argv) {
         break;
       case 'o':
         options.hold_time_s = parse_integer("--hold-s", optarg, INT32_MAX);
+        break;
+      case 'a':
+        options.pause_interval = parse_integer("--pause-interval", optarg, INT32_MAX);
         break;
       case 's':
         options.seed = parse_integer("--seed", optarg, UINT64_MAX);
@@ -169,6 +175,21 @@ void prefetch_peers(const WireupOptions& options, const banyan_job_info_t& job) 
   send_hint();
 }
 
+// By a random rank of a random node, so at some time between the node's first rank and the fence.
+void pause_daemon_if_selected(const WireupOptions& options, const banyan_job_info_t& job) {
+  constexpr unsigned kPauseDurationS = 3;
+  const uint64_t bits = hash_pair(~options.seed, job.node_index);
+  if (bits % options.pause_interval != 0 || (bits >> 32) % job.local_rank_count != job.local_rank) {
+    return;
+  }
+  const char* text = std::getenv("BANYAN_DAEMON_PID");
+  const auto pid =
+      static_cast<pid_t>(parse_integer("BANYAN_DAEMON_PID", text ? text : "", INT32_MAX));
+  if (pid == 0 || kill(pid, SIGSTOP) != 0) exit_with_error("cannot stop the daemon %d", pid);
+  sleep(kPauseDurationS);
+  kill(pid, SIGCONT);
+}
+
 void exchange_values(const WireupOptions& options, const banyan_job_info_t& job,
                      uint32_t first_key_index, RankTiming& timing) {
   const uint32_t end_key_index = first_key_index + options.key_count;
@@ -194,6 +215,7 @@ int run_wireup(int argc, char** argv) {
   banyan_job_info_t job{};
   check_status(banyan_init(), "banyan_init");
   check_status(banyan_get_job_info(&job), "banyan_get_job_info");
+  if (options.pause_interval != 0) pause_daemon_if_selected(options, job);
   for (uint32_t index = 0; index < options.fence_count; ++index) {
     exchange_values(options, job, index * options.key_count, timing);
   }

@@ -128,6 +128,7 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
   Relay& relay = relays_.try_emplace(ballot, context_, links_, ballot).first->second;
   if (heartbeat.phase == Phase::kVote) relay.add_accepted_heartbeat(voter_.encode_accepted());
   const bool is_new = heartbeat.sequence > relay.get_sequence();
+  const bool is_root_lost = is_new && shows_root_without_input(heartbeat, relay);
   if (is_new) {
     path_search_.handle_heartbeat(heartbeat, context_.get_time() - relay.get_heartbeat_time());
   }
@@ -135,11 +136,11 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
   if (!is_new || heartbeat.phase == Phase::kPreVote) return;
 
   const TimePoint now = context_.get_time();
-  if (now - std::exchange(root_time_, now) >= kBypassTimeout) {
+  if (!is_root_lost && now - std::exchange(root_time_, now) >= kBypassTimeout) {
     outage_end_time_ = now;
     callbacks_.on_outage_ended();
   }
-  if (!crash_check_.has_crashed(term)) {
+  if (!is_root_lost && !crash_check_.has_crashed(term)) {
     crash_check_.cancel_check();
     search_.end_search();
     watch_root();
@@ -148,6 +149,16 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
   follow_root(heartbeat, frame);
   flush_dial_requests(frame, relay);
   links_.close_idle_links(relay.get_children());
+}
+
+// A root that can send but not receive delivers one heartbeat on each established link, at any
+// time, and must not delay its replacement. It has heard neither a quorum nor this node, whose last
+// answer no kernel has acknowledged. The first heartbeat after an outage looks the same.
+bool NodeMembership::shows_root_without_input(const Heartbeat& heartbeat, Relay& relay) const {
+  return heartbeat.phase == Phase::kElected && relay.get_sequence() != 0 &&
+         heartbeat.committed_sequence < heartbeat.get_cutoff(kRootTimeout) &&
+         heartbeat.answers.find_sequence(context_.self) < relay.get_sequence() &&
+         context_.get_time() - root_time_ < kBypassTimeout && relay.detect_upstream_stall();
 }
 
 void NodeMembership::follow_root(const Heartbeat& heartbeat, const Frame& frame) {

@@ -6,6 +6,7 @@
 
 #include "net/tcp/network.hpp"
 #include "os/process/resources.hpp"
+#include "os/scheduling/scheduling.hpp"
 
 namespace banyan {
 
@@ -40,6 +41,10 @@ TreeProcess::TreeProcess(const wire::TreeOptionsT& options, Role role)
 void TreeProcess::join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
                             MembershipCallbacks callbacks,
                             std::optional<wire::CandidacyT> candidacy) {
+  // A root that outruns thousands of local nodes would suspect them.
+  if (self != kRootNode && table->count_machine_nodes(self) < table->get_node_count()) {
+    os::limit_session_share(table->count_machine_nodes(self));
+  }
   net::Network& network = bootstrap->get_network();
   mesh.emplace(scheduler, network.get_transport(net::Service::kMesh), table, self);
   // Nodes accept no mesh link from a candidate.

@@ -1,14 +1,32 @@
 #include "os/scheduling/scheduling.hpp"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
+
+#include "os/io/file_descriptor.hpp"
 
 namespace banyan::os {
 
 // On Linux the nice value belongs to the thread.
 void raise_thread_priority() { ::setpriority(PRIO_PROCESS, 0, PRIO_MIN); }
+
+void limit_session_share(uint32_t machine_node_count) {
+  constexpr double kSessionCount = 4;
+  constexpr double kWeightPerNiceLevel = 1.25;
+  if (machine_node_count <= kSessionCount || ::geteuid() != 0 || find_rank_thread_limit()) return;
+  int nice_value = 0;
+  for (double count = kSessionCount; count < machine_node_count; count *= kWeightPerNiceLevel) {
+    ++nice_value;
+  }
+  if (const FileDescriptor file{::open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC)}) {
+    ::dprintf(file.get(), "%d", std::min(nice_value, PRIO_MAX - 1));
+  }
+}
 
 uint32_t get_allowed_cpu_count() {
   cpu_set_t cpus;

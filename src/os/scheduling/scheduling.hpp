@@ -13,6 +13,12 @@ namespace banyan::os {
 // Gives the calling thread the lowest nice value. Has no effect without the privilege to do so.
 void raise_thread_priority();
 
+// Each node leads a session, and the kernel's autogroups give all sessions equal shares. Lowers the
+// share of the caller's session, so that a machine's nodes together get about that of four, and do
+// not starve its other processes, such as a network tunnel. Has no effect without privileges: the
+// kernel then admits ten changes per second, which would leave some nodes a far lower share.
+void limit_session_share(uint32_t machine_node_count);
+
 // The number of CPUs that the calling thread may use.
 uint32_t get_allowed_cpu_count();
 

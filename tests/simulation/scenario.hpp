@@ -109,6 +109,7 @@ struct Scenario {
   uint32_t nodes_per_machine = 0;    // consecutive ones; 0: as `costs` assigns processes
   size_t max_link_count = SIZE_MAX;  // of one process
   WorkloadOptions workload;
+  bool aborts_on_failure = false;
   bool is_resident = false;
   bool has_root_outage = false;     // which must start few root processes
   bool targets_first_root = false;  // kRootNode in a fault never means a candidate or successor
@@ -120,6 +121,8 @@ struct Scenario {
   Duration detection_timeout = 10s;
   // The same, until every fence of the failed ranks has returned.
   Duration fence_timeout = 10s;
+  // From the first failure until the job's result.
+  std::optional<Duration> result_timeout;
   // The fault model requires that nodes answer a heartbeat between two outages.
   Duration min_outage_gap = 2s;
   bool has_outage_in_election = false;  // an outage does not wait for the end of a root's loss

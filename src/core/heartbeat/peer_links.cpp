@@ -47,8 +47,15 @@ void PeerLinks::send_frame(NodeIndex node, const Frame& frame) {
   const bool is_waiting =
       !peer.attempts.empty() && !transport.is_link_stalled(peer.attempts.back());
   if (peer.dial_time <= now - (is_waiting ? kRootTimeout : kHeartbeatInterval / 2)) {
-    open_attempt(node, peer);
+    dial_window_.request_dial(node);
   }
+}
+
+LinkId PeerLinks::open_deferred_attempt(NodeIndex node) {
+  const auto entry = peers_.find(node);
+  if (entry == peers_.end() || (entry->second.link != 0 && !entry->second.has_stalled)) return 0;
+  open_attempt(node, entry->second);
+  return entry->second.attempts.back();
 }
 
 void PeerLinks::offer_link(NodeIndex node, const Frame& frame) {

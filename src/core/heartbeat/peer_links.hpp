@@ -4,12 +4,14 @@
 //
 // TCP's backoff can silence a link long after an outage, so a stalled link is redialed each round.
 // The oldest attempt stays open meanwhile, because first contact with a peer can take seconds.
+// The nodes of another machine share its path, so a DialWindow paces the dials to them.
 #pragma once
 
 #include <functional>
 #include <map>
 
 #include "core/heartbeat/context.hpp"
+#include "core/heartbeat/dial_window.hpp"
 
 namespace banyan::membership {
 
@@ -68,6 +70,8 @@ class PeerLinks final : private LinkHandler {
   void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
 
   void open_attempt(NodeIndex node, Peer& peer);
+  // Returns the new link, or 0 if `node` no longer needs one.
+  LinkId open_deferred_attempt(NodeIndex node);
   void resume_sending(Peer& peer);
   void close_outgoing_link(LinkId link);
 
@@ -77,6 +81,7 @@ class PeerLinks final : private LinkHandler {
   std::map<LinkId, NodeIndex> outgoing_links_;
   std::map<LinkId, TimePoint> incoming_links_;  // with the time of the last frame
   LinkId offered_link_ = 0;                     // until its first frame
+  DialWindow dial_window_{context_, std::bind_front(&PeerLinks::open_deferred_attempt, this)};
 };
 
 }  // namespace banyan::membership

@@ -300,9 +300,17 @@ IndexSet Prober::find_unreached_nodes() const {
   IndexSet nodes;
   if (indirect_targets_.empty()) return nodes;
   const IndexSet reached_nodes = find_reached_nodes(to_rounds(kRootTimeout) - 1);
+  // Such a machine is lost or starved, and the dials of all nodes would keep it starved.
+  const IndexSet ignored_nodes = reached_nodes | context_.view.dead_nodes;
+  const auto is_on_silent_machine = [&](NodeIndex node) {
+    return context_.table->count_machine_nodes(node, ignored_nodes) > PathSearch::kMaxTargetCount;
+  };
   for (const NodeIndex node : (indirect_targets_ - reached_nodes).to_vector()) {
     if (nodes.size() == PathSearch::kMaxTargetCount) break;
-    if (!links_.has_path(node) && !path_report_counts_.contains(node)) nodes.insert(node);
+    if (!links_.has_path(node) && !path_report_counts_.contains(node) &&
+        !is_on_silent_machine(node)) {
+      nodes.insert(node);
+    }
   }
   return nodes;
 }

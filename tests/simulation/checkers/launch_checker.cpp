@@ -30,6 +30,10 @@ class LaunchChecker final : public Observer {
   void on_rank_completed(Rank rank) override { completed_ranks_.insert(rank); }
 
   void on_job_finished(const wire::JobFinishedT& result) override {
+    constexpr size_t kMaxReasonSize = 1000;
+    if (result.reason.size() > kMaxReasonSize) {
+      report_violation("P1: the job's result has a reason of {} bytes", result.reason.size());
+    }
     IndexSet incomplete_ranks = get_all_ranks() - completed_ranks_;
     for (const Failure& failure : truth_.failures) {
       if (!failure.is_death) incomplete_ranks = incomplete_ranks - failure.ranks;
@@ -47,6 +51,11 @@ class LaunchChecker final : public Observer {
 
   void on_tick() override {
     if (process_count_ == 0) return;
+    if (const auto timeout = context_.scenario.result_timeout;
+        timeout && !truth_.job_end_time && !truth_.failures.empty() &&
+        context_.get_time() > truth_.failures.front().time + *timeout) {
+      report_violation("P1: the job has no result {} s after its failure", to_seconds(*timeout));
+    }
     if (const auto end_time = context_.find_end_time();
         end_time && context_.get_time() > *end_time + 30s) {
       report_violation("P1: {} processes and ranks {{{}}} remain 30 s after the job's end",

@@ -19,7 +19,7 @@ wire::TreeSpecT make_tree_spec(const Scenario& scenario) {
   spec.options->spawn_delay_us = Duration(50ms).count();
   spec.options->spawn_concurrency = scenario.spawn_concurrency;
   for (NodeIndex node = 0; node < scenario.node_count; ++node) {
-    spec.hosts.push_back(get_host_name(node));
+    spec.hosts.push_back(get_host_name(node / std::max(scenario.nodes_per_machine, 1U)));
   }
   return spec;
 }
@@ -37,7 +37,8 @@ wire::JobSpecT make_job_spec(const Context& job) {
   spec.map.emplace_back(scenario.get_job_nodes().first, scenario.get_job_nodes().size(),
                         scenario.ranks_per_node);
   spec.is_detached = scenario.is_resident;
-  spec.failure_policy = wire::FailurePolicy::Continue;
+  spec.failure_policy =
+      scenario.aborts_on_failure ? wire::FailurePolicy::Abort : wire::FailurePolicy::Continue;
   return spec;
 }
 

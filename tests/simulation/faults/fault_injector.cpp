@@ -145,11 +145,11 @@ void FaultInjector::apply_fault(const Fault& fault) {
 
 void FaultInjector::schedule_starvation(uint32_t machine_index, TimePoint end_time) {
   if (context_.get_time() >= end_time) return;
-  const Duration duration = 1s + context_.network.draw_duration(7s);
+  const Duration duration = 1s + context_.network.draw_duration(4s);
   context_.network.starve_machine(machine_index, duration);
-  context_.get_scheduler().schedule_task(duration + context_.network.draw_duration(4s), [=, this] {
-    schedule_starvation(machine_index, end_time);
-  });
+  context_.get_scheduler().schedule_task(
+      duration + 2s + context_.network.draw_duration(2s),
+      [=, this] { schedule_starvation(machine_index, end_time); });
 }
 
 void FaultInjector::end_ranks(Context& job, const IndexSet& ranks, RankExit exit) {

@@ -38,6 +38,28 @@ void add_fault_after_fence(Builder& builder, FaultKind kind, IndexSet targets) {
                             .delay = builder.random.draw_duration(100ms)});
 }
 
+// All at once in a job that a failure ends, or else on a random quarter of the nodes at a time.
+void add_crash_of_all_ranks(Builder& builder) {
+  Scenario& scenario = builder.scenario;
+  scenario.costs.emplace();
+  scenario.radix = 8;
+  scenario.ranks_per_node = 64;
+  scenario.workload = {.round_count = 1,
+                       .max_subset_count = 0,
+                       .has_only_puts = true,
+                       .max_compute_time = 60s,
+                       .late_rank_delay = 10s};
+  scenario.aborts_on_failure = scenario.seed % 2 == 0;
+  scenario.result_timeout = 15s;
+  std::vector<IndexSet> rank_sets(scenario.aborts_on_failure ? 1 : 4);
+  for (NodeIndex node = 0; node < scenario.node_count; ++node) {
+    rank_sets[builder.random.draw_integer(rank_sets.size())].insert(scenario.get_ranks(node));
+  }
+  for (Duration delay{}; IndexSet & ranks : rank_sets) {
+    if (!ranks.empty()) builder.add_fault(kCrashRank, ranks, Trigger{.delay = delay += 300ms});
+  }
+}
+
 // As in the start of 64 ranks on each of 64 nodes of every two-core machine.
 void add_rolling_starvation(Builder& builder) {
   Scenario& scenario = builder.scenario;
@@ -69,6 +91,10 @@ std::map<std::string, Case> make_mass_failure_cases() {
       ranks.insert(builder.scenario.get_ranks(node).first);
     }
     add_fault_after_fence(builder, kCrashRank, ranks);
+  };
+  cases["crash-all-ranks"] = add_crash_of_all_ranks;
+  cases["lose-quarter"] = [](Builder& builder) {
+    add_fault_after_fence(builder, kLoseMachine, select_share(builder, 25));
   };
   cases["starvation"] = add_rolling_starvation;
   cases["single-relay"] = [](Builder& builder) {

@@ -15,10 +15,12 @@ IndexSet check_subtree(const Tree& tree, const IndexSet& dead_nodes, const Index
   IndexSet members;
   if (node != kRootNode) members.insert(node);
   for (const NodeIndex child : tree.get_children(node)) {
-    EXPECT_FALSE(bypassed_nodes.contains(node));
     EXPECT_EQ(tree.get_parent(child), node);
     const IndexSet descendants = check_subtree(tree, dead_nodes, bypassed_nodes, child);
     EXPECT_TRUE((members & descendants).empty());
+    if (bypassed_nodes.contains(node)) {
+      EXPECT_TRUE(bypassed_nodes.contains(descendants));
+    }
     for (const NodeIndex descendant : descendants.to_vector()) {
       EXPECT_EQ(tree.get_next_hop(node, descendant), child);
     }
@@ -80,6 +82,34 @@ TEST(Tree, OneDeathMovesAtMostRadixLinks) {
         if (node != dead_node && before.get_parent(node) != after.get_parent(node)) ++moved_count;
       }
       ASSERT_LE(moved_count, radix);
+    }
+  }
+}
+
+TEST(Tree, LeafNodesHaveNoChildren) {
+  constexpr uint32_t kNodeCount = 100;
+  const Tree flat_tree(kNodeCount, /*radix=*/3, {}, {}, IndexSet({0, kNodeCount}));
+  EXPECT_EQ(flat_tree.get_children(kRootNode).size(), kNodeCount);
+  const Tree tree(kNodeCount, /*radix=*/3, {}, IndexSet({0, 60}), IndexSet({50, kNodeCount}));
+  EXPECT_EQ(check_subtree(tree, {}, {}, kRootNode).size(), kNodeCount);
+  for (NodeIndex node = 50; node < kNodeCount; ++node) EXPECT_TRUE(tree.get_children(node).empty());
+}
+
+TEST(Tree, DegreesStayBoundedWhenWholeMachinesAreBypassed) {
+  constexpr uint32_t kRadix = 8;
+  constexpr uint32_t kDepth = 5;
+  constexpr uint32_t kMachineSize = 64;
+  std::mt19937 random(1);
+  IndexSet bypassed_nodes;
+  for (const uint32_t percent : {50, 95, 100}) {
+    while (bypassed_nodes.size() < kMaxNodeCount * percent / 100) {
+      const NodeIndex first = random() % (kMaxNodeCount / kMachineSize) * kMachineSize;
+      bypassed_nodes.insert({first, first + kMachineSize});
+    }
+    const Tree tree(kMaxNodeCount, kRadix, {}, bypassed_nodes);
+    EXPECT_EQ(tree.get_children(kRootNode).size(), kRadix);
+    for (NodeIndex node = 0; node < kMaxNodeCount; ++node) {
+      ASSERT_LE(tree.get_children(node).size(), (kRadix + 1) * kDepth);
     }
   }
 }

@@ -59,7 +59,8 @@ int PMI_Barrier(void);
 /* Sees the puts before the last barrier. Returns PMI_FAIL if there is none of `key`. */
 int PMI_KVS_Get(const char* kvsname, const char* key, char* value, int length);
 
-/* These fail. */
+/* The names of all jobs of the tree. No string may have white space. A lookup writes up to 256
+ * bytes. */
 int PMI_Publish_name(const char* service_name, const char* port);
 int PMI_Unpublish_name(const char* service_name);
 int PMI_Lookup_name(const char* service_name, char* port);

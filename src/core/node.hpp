@@ -3,8 +3,10 @@
 #include "core/children/child_job_requester.hpp"
 #include "core/collectives/shutdown.hpp"
 #include "core/fence/fence_participant.hpp"
+#include "core/groups/group_fences.hpp"
 #include "core/job/job_runner.hpp"
 #include "core/messaging/messenger.hpp"
+#include "core/names/name_client.hpp"
 #include "core/store/store.hpp"
 
 namespace banyan {
@@ -52,6 +54,11 @@ struct Node {
   FenceParticipant fence;
   Messenger messenger;
   Shutdown shutdown;
+  RemoteJobs remote_jobs{control_tree, job_table};
+  GroupFences group_fences{control_tree, job_table,
+                           store,        fence,
+                           remote_jobs,  std::bind_front(&JobRunner::poll_ranks, &job_runner)};
+  NameClient names{control_tree, job_table};
 };
 
 }  // namespace banyan

@@ -2,8 +2,10 @@
 
 #include "core/collectives/shutdown.hpp"
 #include "core/fence/fence_coordinator.hpp"
+#include "core/groups/group_coordinator.hpp"
 #include "core/job/job_coordinator.hpp"
 #include "core/messaging/messenger.hpp"
+#include "core/names/name_table.hpp"
 #include "core/status/rank_collector.hpp"
 #include "core/status/status_collector.hpp"
 
@@ -14,6 +16,8 @@ struct Root {
   Root(Mesh& mesh, JobCoordinator::Ports job_ports, Shutdown::Callbacks shutdown_callbacks)
       : job_table(kRootNode),
         control_tree(mesh),
+        groups(control_tree, job_table, job_ports.get_host_name),
+        names(control_tree, job_table),
         jobs(control_tree, job_table, std::move(job_ports)),
         fences(control_tree, job_table,
                [this](JobId job_id, std::string name) {
@@ -33,6 +37,8 @@ struct Root {
 
   JobTable job_table;
   ControlTree control_tree;
+  GroupCoordinator groups;
+  NameTable names;
   JobCoordinator jobs;
   FenceCoordinator fences;
   Messenger messenger;

@@ -1,13 +1,13 @@
 #include "pmi/job_context.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include "core/node.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/descendants.hpp"
 #include "os/process/termination.hpp"
+#include "pmi/job_name.hpp"
 #include "rank_abi/rank_protocol.hpp"
 
 namespace banyan::pmi {
@@ -18,19 +18,18 @@ namespace {
 // and report it ahead of any exit that had not begun by then.
 constexpr std::chrono::milliseconds kAbortReportDelay{250};
 
-// MPICH derives the names of its shared memory files from it, and a job id appears in command
-// lines.
-std::string make_job_name(const Job& job) {
-  return fmt::format("banyan-{:016x}{:02x}", job.id, fmt::join(job.spec.name_secret, ""));
-}
-
 }  // namespace
+
+std::string describe_remote_ranks(JobId job_id, const IndexSet& ranks) {
+  return fmt::format("rank{} {} of job {}", ranks.size() == 1 ? "" : "s", ranks.to_short_string(),
+                     job_id);
+}
 
 JobContext::JobContext(asio::io_context& io_context, Node& node, const Job& job)
     : io_context_(io_context),
       node_(node),
       job_(job),
-      job_name_(make_job_name(job)),
+      job_name_(format_job_name(job.id, job.spec.name_secret)),
       abort_timer_(node.mesh.get_scheduler()) {}
 
 Scheduler& JobContext::get_scheduler() const { return node_.mesh.get_scheduler(); }
@@ -153,11 +152,6 @@ void JobContext::abort_job(int exit_status, std::string reason) {
   node_.job_runner.abort_job(job_.id, exit_status, std::move(reason));
 }
 
-void JobContext::reject_call(Rank rank, std::string_view call_name) {
-  abort_job(EXIT_FAILURE,
-            fmt::format("rank {} called {}, which banyan does not support", rank, call_name));
-}
-
 // A fence would find these ranks too, but a node's ranks also wait for each other without one:
 // MPICH 5 in shared memory, and PMIx clients in the OpenPMIx library.
 void JobContext::check_ended_ranks() {
@@ -184,20 +178,26 @@ void JobContext::put_value(Rank rank, std::string_view key, ByteSpan value) {
 
 void JobContext::disable_streaming() { node_.fence.disable_streaming(job_.id); }
 
-void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed,
-                             const FenceOptions& options) {
+bool JobContext::can_enter_fence(Rank rank, const Continuation& on_completed,
+                                 const FenceOptions& options) {
   // No fence counts a dead rank's entry, so its wrapper would wait for this caller for ever.
   if (job_.dead_local_ranks.contains(rank) && !job_.exited_local_ranks.contains(rank)) {
     node_.job_runner.cancel_pending_exit(job_.id, rank);
     handle_outcome(Status::kRanksLost, IndexSet::from_indexes({rank}), options, on_completed);
-    return;
+    return false;
   }
   // An error would pair the rank's later calls with the wrong fences.
   if (node_.fence.has_max_pending_fences(job_.id, rank)) {
     abort_job(EXIT_FAILURE, fmt::format("rank {} has more than {} pending fences", rank,
                                         kMaxPendingFencesPerRank));
-    return;
+    return false;
   }
+  return true;
+}
+
+void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed,
+                             const FenceOptions& options) {
+  if (!can_enter_fence(rank, on_completed, options)) return;
   node_.fence.enter_fence(
       job_.id, rank, participants,
       [handle = std::weak_ptr(handle_), options, on_completed = std::move(on_completed)](
@@ -207,6 +207,28 @@ void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuati
         }
       },
       RankInterface::kPmi, options.tag);
+}
+
+void JobContext::enter_group_fence(Rank rank, const GroupMembers& members,
+                                   std::vector<GroupValue> values, Continuation on_completed,
+                                   const FenceOptions& options) {
+  if (!can_enter_fence(rank, on_completed, options)) return;
+  node_.group_fences.enter_fence(
+      job_.id, rank, members, options.tag, std::move(values),
+      [handle = std::weak_ptr(handle_), options, on_completed = std::move(on_completed)](
+          Status status, const GroupMembers& lost_members) {
+        const auto self = handle.lock();
+        if (!self) return;
+        if (status != Status::kRanksLost) {
+          (*self)->handle_outcome(status, {}, options, on_completed);
+        } else if (!options.is_awaited() || (*self)->continues_after_deaths()) {
+          on_completed(/*has_succeeded=*/false);
+        } else {
+          const auto& [job_id, ranks] = *lost_members.begin();
+          (*self)->abort_job(EXIT_FAILURE, fmt::format("MPI ranks wait for {}, which already ended",
+                                                       describe_remote_ranks(job_id, ranks)));
+        }
+      });
 }
 
 void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,
@@ -266,8 +288,34 @@ void JobContext::spawn_job(wire::SpawnRequestT request,
       });
 }
 
+void JobContext::watch_job(JobId remote_job_id, RemoteJobs::Completion completion) {
+  node_.remote_jobs.watch_job(job_.id, remote_job_id, std::move(completion));
+}
+
+void JobContext::release_values(JobId remote_job_id) {
+  node_.remote_jobs.release_values(job_.id, remote_job_id);
+}
+
+void JobContext::access_names(Rank rank, wire::NameRequestT request,
+                              NameClient::Completion completion) {
+  for (const auto& name : request.names) name->job_name = job_name_;
+  node_.names.send_request(
+      job_.id, rank, std::move(request),
+      [&node = node_, completion = std::move(completion)](const wire::NameResponseT& response) {
+        node.wait_for_lease();
+        completion(response);
+      });
+}
+
 void JobContext::send_to_node(NodeIndex node, Frame frame) {
-  node_.mesh.send_frame(node, Channel::kForwarded, std::move(frame));
+  Mesh& mesh = node_.mesh;
+  if (node != mesh.get_self()) {
+    mesh.send_frame(node, Channel::kForwarded, std::move(frame));
+    return;
+  }
+  get_scheduler().schedule_task(Duration::zero(), [&mesh, frame = std::move(frame)] {
+    mesh.get_dispatcher().dispatch_frame({.node = mesh.get_self()}, frame);
+  });
 }
 
 bool JobContext::write_output(Rank rank, bool is_stderr, std::string text) {

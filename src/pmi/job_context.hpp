@@ -7,8 +7,10 @@
 #include <set>
 
 #include "core/base/scheduler.hpp"
+#include "core/groups/remote_jobs.hpp"
 #include "core/job/failure_policy.hpp"
 #include "core/job/job_table.hpp"
+#include "core/names/name_client.hpp"
 #include "core/store/segment.hpp"
 #include "os/io/temporary_path.hpp"
 #include "wire/child_job_generated.h"
@@ -22,6 +24,9 @@ struct Node;
 namespace banyan::pmi {
 
 enum class Protocol : uint8_t { kPmi1, kPmix };
+
+// For a message, such as "ranks 0-3 of job 4711".
+std::string describe_remote_ranks(JobId job_id, const IndexSet& ranks);
 
 class JobContext {
  public:
@@ -73,8 +78,6 @@ class JobContext {
   }
   // Only the first call has an effect.
   void abort_job(int exit_status, std::string reason);
-  // The other ranks of a collective call would wait forever for one that gets an error.
-  void reject_call(Rank rank, std::string_view call_name);
   // Call it after a change of Job::exited_local_ranks.
   void check_ended_ranks();
 
@@ -87,6 +90,9 @@ class JobContext {
   // failure.
   void enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed,
                    const FenceOptions& options);
+  // Likewise for `members` of several jobs, of which the others then have `values`.
+  void enter_group_fence(Rank rank, const GroupMembers& members, std::vector<GroupValue> values,
+                         Continuation on_completed, const FenceOptions& options);
   // Brings the records of stale ranks (StoreReader::is_stale) up to date. A full store ends the
   // job. `on_fetched` runs like a Continuation.
   void fetch_ranks(Rank reader, const IndexSet& owners, std::function<void()> on_fetched);
@@ -97,7 +103,12 @@ class JobContext {
   void spawn_job(wire::SpawnRequestT request,
                  std::function<void(const wire::SpawnResultT&)> on_result);
 
-  // `node` is another node of the job.
+  // As in RemoteJobs and NameClient. A completion runs like a Continuation.
+  void watch_job(JobId remote_job_id, RemoteJobs::Completion completion);
+  void release_values(JobId remote_job_id);
+  void access_names(Rank rank, wire::NameRequestT request, NameClient::Completion completion);
+
+  // Never delivers inline. `node` may be this one.
   void send_to_node(NodeIndex node, Frame frame);
   // Adds `text` to the output of `rank`. Returns false if that goes to a file.
   bool write_output(Rank rank, bool is_stderr, std::string text);
@@ -112,6 +123,8 @@ class JobContext {
 
  private:
   uint32_t get_initialization_count(Rank rank) const;
+  // Returns false if it has handled the call instead.
+  bool can_enter_fence(Rank rank, const Continuation& on_completed, const FenceOptions& options);
   void update_waiting_ranks();
   void report_full_store();
   void report_abort();

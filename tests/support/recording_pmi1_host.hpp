@@ -28,6 +28,9 @@ struct RecordingPmi1Host final : pmi::Pmi1Session::Host {
   void abort_rank(int exit_code, std::string_view message) override {
     failures.push_back(std::to_string(exit_code) + ": " + std::string(message));
   }
+  void start_name_request(wire::NameRequestT request) override {
+    name_requests.push_back(std::move(request));
+  }
   void start_spawn(pmi::SpawnParser parser) override { spawns.push_back(std::move(parser)); }
   void report_protocol_error(std::string_view description) override {
     failures.emplace_back(description);
@@ -36,6 +39,7 @@ struct RecordingPmi1Host final : pmi::Pmi1Session::Host {
   std::vector<std::string> responses;
   std::vector<std::string> failures;
   std::map<std::string, std::string> values;
+  std::vector<wire::NameRequestT> name_requests;
   std::vector<pmi::SpawnParser> spawns;
   bool is_initialized = false;
   bool defers_gets = false;

@@ -153,6 +153,15 @@ void flush_streams() {
   }
 }
 
+// MPICH's MPI_MAX_PORT_NAME, which PMI_Lookup_name is not told.
+constexpr int kPortCapacity = 256;
+
+// Whether `text` fits into a field of a request.
+bool is_valid_word(std::string_view text) {
+  return !text.empty() && text.size() < pmi1::kValueCapacity / 2 &&
+         text.find_first_of(" \t\n") == std::string_view::npos;
+}
+
 }  // namespace
 
 int PMI_Init(int* spawned) {
@@ -290,11 +299,28 @@ int PMI_KVS_Get(const char* kvsname, const char* key, char* value, int length) {
   });
 }
 
-int PMI_Publish_name(const char* /*service_name*/, const char* /*port*/) { return PMI_FAIL; }
+int PMI_Publish_name(const char* service_name, const char* port) {
+  return call_locked({service_name, port}, [&] {
+    if (!is_valid_word(service_name) || !is_valid_word(port)) return PMI_ERR_INVALID_ARG;
+    return send_request({"cmd=publish_name service=", service_name, " port=", port});
+  });
+}
 
-int PMI_Unpublish_name(const char* /*service_name*/) { return PMI_FAIL; }
+int PMI_Unpublish_name(const char* service_name) {
+  return call_locked({service_name}, [&] {
+    if (!is_valid_word(service_name)) return PMI_ERR_INVALID_ARG;
+    return send_request({"cmd=unpublish_name service=", service_name});
+  });
+}
 
-int PMI_Lookup_name(const char* /*service_name*/, char* /*port*/) { return PMI_FAIL; }
+int PMI_Lookup_name(const char* service_name, char* port) {
+  return call_locked({service_name, port}, [&] {
+    if (!is_valid_word(service_name)) return PMI_ERR_INVALID_ARG;
+    const int status = send_request({"cmd=lookup_name service=", service_name});
+    return status == PMI_SUCCESS ? copy_text(state.wire.find_field(" port="), port, kPortCapacity)
+                                 : status;
+  });
+}
 
 int PMI_Spawn_multiple(int count, const char* commands[], const char** arguments[],
                        const int max_process_counts[], const int info_counts[],

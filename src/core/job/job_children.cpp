@@ -52,7 +52,7 @@ bool JobCoordinator::is_request_open(NodeIndex origin, const wire::SpawnRequestT
 
 IndexSet JobCoordinator::get_ended_ranks(JobId job_id) const {
   const Run& run = runs_.at(job_id);
-  return run.failed_ranks | run.finished_ranks;
+  return run.failed_ranks | run.job.finished_ranks;
 }
 
 std::vector<JobId> JobCoordinator::list_spawned_jobs(JobId job_id) const {

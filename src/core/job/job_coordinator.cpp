@@ -136,7 +136,8 @@ void JobCoordinator::add_report_handlers() {
   reports.add_handler<wire::RanksFinishedT>([this](NodeIndex, const wire::RanksFinishedT& report) {
     Run* run = find_run(report.job_id);
     if (run == nullptr) return;
-    run->finished_ranks |= IndexSet::from_wire(report.ranks) - run->job.dead_ranks;
+    job_table_.add_finished_ranks(report.job_id,
+                                  IndexSet::from_wire(report.ranks) - run->job.dead_ranks);
     run->has_unsaved_failures = true;
   });
   reports.add_handler<wire::AbortPendingT>([this](NodeIndex, const wire::AbortPendingT& report) {
@@ -417,7 +418,7 @@ void JobCoordinator::handle_launch_timeout(Run& run) {
 void JobCoordinator::announce_deaths(Run& run) {
   const IndexSet ranks = std::exchange(run.unannounced_dead_ranks, {});
   if (ranks.empty()) return;
-  const IndexSet finished_ranks = ranks & run.finished_ranks;
+  const IndexSet finished_ranks = ranks & run.job.finished_ranks;
   announce_frame(run, make_frame(wire::RanksDiedT{.job_id = run.job.id,
                                                   .ranks = ranks.to_wire(),
                                                   .finished_ranks = finished_ranks.to_wire()}));
@@ -484,6 +485,7 @@ void JobCoordinator::start_end_timeout(Run& run, Duration kill_timeout) {
 }
 
 void JobCoordinator::finish_job(Run& run) {
+  announce_deaths(run);  // for the jobs that watch this one
   run.is_finish_deferred = run.lease_timer.is_pending() || run.exit_report_timer.is_pending() ||
                            !run.family.child_ids.empty();
   if (run.is_finish_deferred) {

@@ -164,7 +164,6 @@ class JobCoordinator {
     SyncPointSeries sync_points;
     JobWarnings warnings;
     IndexSet failed_ranks;              // dead ranks, without those that EndJob killed
-    IndexSet finished_ranks;            // exited without dying
     bool has_unsaved_failures = false;  // or finished ranks, or warnings
     bool has_pending_abort = false;
     IndexSet unannounced_dead_ranks;

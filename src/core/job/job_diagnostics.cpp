@@ -50,7 +50,7 @@ void JobCoordinator::add_node_failure(Run& run, NodeIndex origin, const wire::Fa
 
 void JobCoordinator::apply_failure(Run& run, const wire::FailureT& failure, bool is_first) {
   const IndexSet dead_ranks = IndexSet::from_wire(failure.dead_ranks);
-  const IndexSet failed_ranks = dead_ranks - run.finished_ranks;
+  const IndexSet failed_ranks = dead_ranks - run.job.finished_ranks;
   if (run.phase != Phase::kEnding && !run.failed_ranks.contains(failed_ranks)) {
     run.failed_ranks |= failed_ranks;
     run.has_unsaved_failures = true;
@@ -200,7 +200,7 @@ wire::JobFinishedT JobCoordinator::make_result(const Run& run) const {
     // vote.
     result.has_started |=
         cause.kind == wire::FailureKind::Rank || cause.kind == wire::FailureKind::Child;
-    dead_ranks |= IndexSet::from_wire(cause.dead_ranks) - run.finished_ranks;
+    dead_ranks |= IndexSet::from_wire(cause.dead_ranks) - run.job.finished_ranks;
   }
   result.dead_ranks = dead_ranks.to_wire();
   return result;

@@ -36,7 +36,7 @@ void JobCoordinator::save_record(Run& run) {
   record.result->dead_ranks = run.failed_ranks.to_wire();
   record.nodes_with_pending_exit = run.nodes_with_pending_exit.to_wire();
   record.killed_nodes = run.killed_nodes.to_wire();
-  record.finished_ranks = run.finished_ranks.to_wire();
+  record.finished_ranks = run.job.finished_ranks.to_wire();
   record.failures = std::make_unique<wire::FailureRecordT>(run.failures.make_record());
   if (!run.tolerated_deaths.empty()) {
     record.tolerated_deaths =
@@ -112,7 +112,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   run.failed_ranks = IndexSet::from_wire(run.result.dead_ranks);
   run.nodes_with_pending_exit = IndexSet::from_wire(record.nodes_with_pending_exit);
   run.killed_nodes = IndexSet::from_wire(record.killed_nodes);
-  run.finished_ranks = IndexSet::from_wire(record.finished_ranks);
+  job_table_.add_finished_ranks(job->id, IndexSet::from_wire(record.finished_ranks));
   run.failures.restore_record(*record.failures);
   if (record.tolerated_deaths) run.tolerated_deaths.restore_record(*record.tolerated_deaths);
   run.warnings.restore_record(*record.warnings);

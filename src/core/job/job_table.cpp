@@ -77,6 +77,13 @@ void JobTable::add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks,
   for (JobObserver* observer : observers_) observer->on_ranks_died(job, newly_dead_ranks);
 }
 
+void JobTable::add_finished_ranks(JobId job_id, const IndexSet& ranks) {
+  Job& job = jobs_.at(job_id);
+  if (job.finished_ranks.contains(ranks)) return;
+  job.finished_ranks |= ranks;
+  for (JobObserver* observer : observers_) observer->on_ranks_finished(job);
+}
+
 void JobTable::release_store(JobId job_id) {
   const Job* job = find_job(job_id);
   if (job == nullptr) return;

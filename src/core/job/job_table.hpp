@@ -44,6 +44,7 @@ struct Job {
   // The subset of those that had exited without dying before their node was lost. Fences and
   // messages treat them as dead, because that node no longer reports their exits.
   IndexSet finished_lost_ranks;
+  IndexSet finished_ranks;        // on the root: those that are known to have exited without dying
   uint64_t dead_ranks_epoch = 0;  // equal epochs mean equal results of get_failed_ranks
 };
 
@@ -71,6 +72,8 @@ class JobObserver {
   // On the root this runs after the deaths were announced and, for a dead node, inside the view
   // change: before any ballot can complete without that node.
   virtual void on_ranks_died(const Job& /*job*/, const IndexSet& /*newly_dead_ranks*/) {}
+  // On the root: Job::finished_ranks has grown.
+  virtual void on_ranks_finished(const Job& /*job*/) {}
   // The ranks of all live nodes have exited, and the job's slots are reused. An observer drops its
   // references to the job's store. on_job_removed may also come without this call.
   virtual void on_store_released(const Job& /*job*/) {}
@@ -103,6 +106,7 @@ class JobTable {
   // Increments the job's epoch, unless all of `newly_dead_ranks` are in `finished_ranks`.
   void add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks,
                       const IndexSet& finished_ranks = {});
+  void add_finished_ranks(JobId job_id, const IndexSet& ranks);
   // Ignores an unknown job. A new root may repeat it.
   void release_store(JobId job_id);
   void remove_job(JobId job_id);

@@ -47,13 +47,18 @@ MpiFrontEnd::MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t mach
       [this](const wire::AbortPendingT& abort) {
         if (JobServers* servers = find_servers(abort.job_id)) servers->context.handle_abort(abort);
       });
+  node.remote_jobs.add_observer([this](JobId job_id, const RemoteJob& remote_job) {
+    if (JobServers* servers = find_servers(job_id)) {
+      servers->pmix.get_service().handle_job_state(remote_job);
+    }
+  });
   add_mesh_handler<wire::pmi::RankDataRequestT>(
       [](pmi::PmixService& service, NodeIndex sender, const auto& request, const Frame&) {
         service.get_direct_gets().handle_request(sender, request);
       });
   add_mesh_handler<wire::pmi::RankDataResponseT>(
       [](pmi::PmixService& service, NodeIndex, const auto& response, const Frame& frame) {
-        service.get_direct_gets().handle_response(response, frame.payload);
+        service.handle_data_response(response, frame.payload);
       });
   add_mesh_handler<wire::pmi::RankEventT>(
       [](pmi::PmixService& service, NodeIndex, const auto& event, const Frame& frame) {
@@ -65,9 +70,11 @@ MpiFrontEnd::~MpiFrontEnd() = default;
 
 MpiFrontEnd::JobServers& MpiFrontEnd::find_or_create_servers(const Job& job) {
   if (!jobs_.contains(job.id)) {
+    // A child shares its nodes with the jobs that it communicates with.
+    const uint32_t rank_count =
+        std::max(job.local_ranks.size(), is_spawned(job.spec) ? job.spec.shared_rank_count : 0);
     const pmi::MachineProperties machine{
-        .is_oversubscribed =
-            job.local_ranks.size() * machine_node_count_ > os::get_allowed_cpu_count(),
+        .is_oversubscribed = rank_count * machine_node_count_ > os::get_allowed_cpu_count(),
         .is_loopback_only = is_loopback_only_};
     jobs_.emplace(
         job.id, std::make_unique<JobServers>(io_context_, node_, job, machine, machine_node_count_,

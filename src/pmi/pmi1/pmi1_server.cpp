@@ -158,6 +158,16 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
     });
   }
 
+  void start_name_request(wire::NameRequestT request) override {
+    const wire::NameOperation operation = request.operation;
+    context_.access_names(
+        rank_, std::move(request),
+        [weak_self = weak_from_this(), operation](const wire::NameResponseT& response) {
+          const auto self = weak_self.lock();
+          if (self) self->session_.complete_name_request(operation, &response);
+        });
+  }
+
   void start_spawn(SpawnParser parser) override {
     wire::SpawnRequestT request = parser.take_request();
     request.rank = rank_;

@@ -77,6 +77,13 @@ void Pmi1Session::handle_spawn_line(std::string_view line) {
   host_.start_spawn(std::move(parser));
 }
 
+void Pmi1Session::complete_name_request(wire::NameOperation operation,
+                                        const wire::NameResponseT* response) {
+  if (state_ != State::kWaiting) return;
+  state_ = State::kIdle;
+  host_.send_response(format_name_response(operation, response));
+}
+
 void Pmi1Session::complete_spawn(bool has_succeeded) {
   if (state_ != State::kWaiting) return;
   state_ = State::kIdle;
@@ -109,10 +116,15 @@ void Pmi1Session::handle_command(std::string_view command, const Pmi1Request& re
     state_ = State::kUninitialized;
     host_.finalize_rank();
     host_.send_response("cmd=finalize_ack rc=0\n");
+  } else if (const auto operation = parse_name_operation(command)) {
+    state_ = State::kWaiting;
+    if (auto name_request = make_name_request(*operation, request)) {
+      host_.start_name_request(std::move(*name_request));
+    } else {
+      complete_name_request(*operation, nullptr);
+    }
   } else {
-    // publish_name is answered by publish_result, and so on.
-    send_error(fmt::format("{}_result", command.substr(0, command.rfind("_name"))),
-               "not_supported_by_banyan");
+    send_error(fmt::format("{}_result", command), "not_supported_by_banyan");
   }
 }
 

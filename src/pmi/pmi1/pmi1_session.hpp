@@ -2,14 +2,15 @@
 // line and waits for a line:
 //
 //   init, get_maxes, get_appnum, get_universe_size, get_my_kvsname, put, get, barrier_in, finalize
+//   publish_name, unpublish_name, lookup_name    name_commands.hpp
 //   spawn                                        several lines (spawn_parser.hpp), and one response
 //   abort                                        no response; the job ends
-//   publish_name, unpublish_name, lookup_name    an error response, as for unknown commands
 #pragma once
 
 #include <cstdint>
 #include <string>
 
+#include "pmi/pmi1/name_commands.hpp"
 #include "pmi/pmi1/pmi1_request.hpp"
 #include "pmi/pmi1/spawn_parser.hpp"
 #include "rank_abi/pmi1_records.hpp"
@@ -39,6 +40,8 @@ class Pmi1Session {
     virtual std::optional<std::string_view> find_value(std::string_view key) = 0;
     // Answered, possibly inline, by complete_barrier.
     virtual void start_barrier() = 0;
+    // Answered, possibly inline, by complete_name_request.
+    virtual void start_name_request(wire::NameRequestT request) = 0;
     // Answered, possibly inline, by complete_spawn. `parser` has a complete request.
     virtual void start_spawn(SpawnParser parser) = 0;
     // After any of these, the session ignores its input.
@@ -53,6 +56,7 @@ class Pmi1Session {
   void handle_input(std::string_view input);
   void complete_get(std::string_view key);
   void complete_barrier(bool has_succeeded);
+  void complete_name_request(wire::NameOperation operation, const wire::NameResponseT* response);
   void complete_spawn(bool has_succeeded);
 
  private:

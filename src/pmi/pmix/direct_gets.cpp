@@ -5,8 +5,6 @@
 namespace banyan::pmi {
 namespace {
 
-constexpr std::chrono::milliseconds kRetryInterval{50};
-
 bool has_requested_key(const DirectGets::Request& request, const Bytes& data) {
   const EntryList list(data);
   return list.get_version().has_commit(request.min_program_index) &&
@@ -77,7 +75,7 @@ void DirectGets::handle_response(const wire::pmi::RankDataResponseT& response, c
     if (!commits_.contains(owner)) cached_data_[owner] = Bytes::copy_from(data.get_span());
     complete_get(get, data);
   } else {
-    get.retry_timer.start(kRetryInterval, [this, &get] { send_request(get); });
+    get.retry_timer.start(kGetRetryInterval, [this, &get] { send_request(get); });
   }
 }
 
@@ -115,13 +113,19 @@ void DirectGets::answer_requests(Rank owner) {
     const auto& [reader, request] = item;
     const bool has_commit = data.get_version().has_commit(request.min_program_index);
     if (request.waits_for_commit && !has_commit && !is_final) return false;
+    const bool is_other_job = request.reader_job_id != 0;
     const wire::pmi::RankDataResponseT response{
-        .job_id = request.job_id, .request_id = request.request_id, .is_final = is_final};
-    if (reader == context_.get_node_index()) {
-      handle_response(response, data.encode_data(CommittedData::Scope::Local));
+        .job_id = is_other_job ? request.reader_job_id : request.job_id,
+        .request_id = request.request_id,
+        .is_final = is_final,
+        .is_from_other_job = is_other_job};
+    const bool is_local = reader == context_.get_node_index();
+    const Bytes payload =
+        data.encode_data(is_local ? CommittedData::Scope::Local : CommittedData::Scope::Remote);
+    if (is_local && !is_other_job) {
+      handle_response(response, payload);
     } else {
-      context_.send_to_node(reader,
-                            make_frame(response, data.encode_data(CommittedData::Scope::Remote)));
+      context_.send_to_node(reader, make_frame(response, payload));
     }
     return true;
   });

@@ -97,8 +97,9 @@ void EventRouter::deliver_event(const Peer& sender, const wire::pmi::RankEventT&
   for (auto& [key, program] : programs_) program.received_codes.erase(dropped_id);
 }
 
-void EventRouter::deliver_deaths(const IndexSet& ranks) {
-  dead_ranks_ |= ranks;
+void EventRouter::deliver_deaths(const IndexSet& ranks, const std::string& job_name) {
+  if (ranks.empty()) return;
+  dead_ranks_[job_name] |= ranks;
   for (auto& [key, program] : programs_) send_deaths(program);
 }
 
@@ -116,13 +117,19 @@ void EventRouter::send_event(const Program& program, Event& event) {
 }
 
 void EventRouter::send_deaths(Program& program) const {
-  IndexSet ranks =
-      (dead_ranks_ - program.received_deaths) & program.get_affected_ranks(kDeathEventCode);
-  ranks.erase(program.rank);
-  if (ranks.empty()) return;
-  program.received_deaths |= ranks;
-  send_to_peer(program.peer, make_frame(wire::pmi::RanksLostT{.program_id = program.id,
-                                                              .ranks = ranks.to_wire()}));
+  IndexSet affected_ranks = program.get_affected_ranks(kDeathEventCode);
+  affected_ranks.erase(program.rank);
+  for (const auto& [job_name, dead_ranks] : dead_ranks_) {
+    if (!job_name.empty() && !affected_ranks.contains(kForeignRank)) return;
+    IndexSet& received_ranks = program.received_deaths[job_name];
+    const IndexSet ranks =
+        (job_name.empty() ? dead_ranks & affected_ranks : dead_ranks) - received_ranks;
+    if (ranks.empty()) continue;
+    received_ranks |= ranks;
+    send_to_peer(program.peer,
+                 make_frame(wire::pmi::RanksLostT{
+                     .program_id = program.id, .ranks = ranks.to_wire(), .job_name = job_name}));
+  }
 }
 
 }  // namespace banyan::pmi

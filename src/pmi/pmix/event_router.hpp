@@ -22,8 +22,8 @@ class EventRouter {
 
   // `sender` is empty for an event of another node.
   void deliver_event(const Peer& sender, const wire::pmi::RankEventT& header, const Bytes& info);
-  // Each is an event with the code kDeathEventCode.
-  void deliver_deaths(const IndexSet& ranks);
+  // Each is an event with the code kDeathEventCode. job_name is empty for the programs' own job.
+  void deliver_deaths(const IndexSet& ranks, const std::string& job_name = {});
 
  private:
   // The address identifies the peer, which must remove its programs before its destruction.
@@ -49,9 +49,9 @@ class EventRouter {
     Peer peer;
     uint64_t id = 0;
     uint32_t rank = 0;
-    std::multimap<int32_t, Handler> handlers;    // by code
-    std::map<uint64_t, int32_t> received_codes;  // of cached events, by id
-    IndexSet received_deaths;
+    std::multimap<int32_t, Handler> handlers;         // by code
+    std::map<uint64_t, int32_t> received_codes;       // of cached events, by id
+    std::map<std::string, IndexSet> received_deaths;  // by job name
   };
 
   static ProgramKey make_key(const Peer& peer, uint64_t program_id) {
@@ -66,7 +66,7 @@ class EventRouter {
   std::map<ProgramKey, Program> programs_;
   std::deque<Event> cached_events_;
   uint64_t event_count_ = 0;
-  IndexSet dead_ranks_;
+  std::map<std::string, IndexSet> dead_ranks_;  // by job name
 };
 
 }  // namespace banyan::pmi

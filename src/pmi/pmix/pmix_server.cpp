@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <sys/stat.h>
-#include <sys/utsname.h>
 
 #include <asio/post.hpp>
 #include <csignal>
@@ -16,6 +15,7 @@
 #include "os/process/environment.hpp"
 #include "os/process/socket_owner.hpp"
 #include "os/process/termination.hpp"
+#include "pmi/job_description.hpp"
 #include "pmi/job_layout.hpp"
 #include "pmi/mpich_files.hpp"
 #include "pmi/pmix/client_selection.hpp"
@@ -84,6 +84,9 @@ void PmixServer::build_job_variables(uint16_t port) {
   // With any other schizo component, Open MPI 4 does not look for a PMIx server.
   job_variables_ = {"PMIX_NAMESPACE=" + context_.get_job_name(), "PMIX_SECURITY_MODE=native",
                     "PMIX_GDS_MODULE=hash", "OMPI_MCA_schizo=ompi"};
+  // Otherwise a client of release 3 assumes a server of 3.0, and takes the values of all ranks of
+  // another job for job keys. Later clients infer this release from the variables below.
+  job_variables_.emplace_back("PMIX_VERSION=4.1.0");
   for (const char* version : {"41", "4", "3", "21"}) {
     job_variables_.push_back(
         fmt::format("PMIX_SERVER_URI{}={}.0;tcp4://127.0.0.1:{}", version, kServerNamespace, port));
@@ -100,9 +103,9 @@ void PmixServer::build_job_variables(uint16_t port) {
   const bool has_remote_ranks = context_.get_job().map.get_all_nodes().size() > 1;
   if (has_remote_ranks) context_.add_default_variable("OMPI_MCA_topo", "basic");
   if (machine_.is_oversubscribed) context_.add_default_variable("OMPI_MCA_mpi_oversubscribe", "1");
-  // The TCP transport excludes loopback by default, and refuses to have both interface lists.
-  if (machine_.is_loopback_only && has_remote_ranks &&
-      !has_interface_list(context_.get_job().spec)) {
+  // The TCP transport excludes loopback by default, and refuses to have both interface lists. Ranks
+  // of different jobs use it even on one node.
+  if (machine_.is_loopback_only && !has_interface_list(context_.get_job().spec)) {
     context_.add_default_variable("OMPI_MCA_btl_tcp_if_include", "lo");
   }
 }
@@ -257,29 +260,11 @@ void PmixServer::spawn_helper() {
 wire::pmi::JobDescriptionT PmixServer::prepare_job() {
   create_job_files();
   const Job& job = context_.get_job();
-  utsname system{};
-  os::check_result(::uname(&system), "uname");
-  wire::pmi::JobDescriptionT message;
-  message.own_host_name = system.nodename;
+  wire::pmi::JobDescriptionT message = describe_job(job.spec, job.map, context_.get_node_index());
   message.is_oversubscribed = machine_.is_oversubscribed;
-  message.process_mapping = format_process_mapping(job.map, SIZE_MAX).value();
-  message.job_id = job.id;
-  message.host_names = job.spec.host_names;
+  message.first_node_rank = job.first_node_rank;
   message.cpu_lists = cpu_lists_;
-  message.job_name = context_.get_job_name();
-  message.node = context_.get_node_index();
-  message.map = job.map.get_blocks();
   message.session_directory = context_.get_session_directory();
-  for (const auto& program : job.spec.programs) {
-    auto& copy = *message.programs.emplace_back(std::make_unique<wire::ProgramT>());
-    copy.ranks = program->ranks;
-    copy.arguments = program->arguments;
-    copy.working_directory =
-        program->working_directory.empty()
-            ? job.spec.working_directory
-            : (std::filesystem::path(job.spec.working_directory) / program->working_directory)
-                  .string();
-  }
   return message;
 }
 

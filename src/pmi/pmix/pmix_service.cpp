@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "pmi/job_description.hpp"
 #include "pmi/pmix/open_mpi_parameters.hpp"
+#include "pmi/pmix_spawn.hpp"
 #include "rank_abi/store_layout.hpp"
 
 namespace banyan::pmi {
@@ -30,6 +32,7 @@ PmixService::PmixService(JobContext& context, const std::function<bool(Rank)>& f
       events_(context.get_scheduler()) {
   for (const Rank rank : context.get_job().local_ranks.to_vector()) commits_.try_emplace(rank);
   add_request_handlers();
+  add_tree_request_handlers();
   handle_deaths(context.get_job().dead_ranks);
 }
 
@@ -37,9 +40,6 @@ void PmixService::add_request_handlers() {
   using namespace wire::pmi;
   dispatcher_.add_handler<RankAbortedT>([this](const Peer&, const auto& request) {
     context_.abort_rank(request.rank, request.exit_code, request.message);
-  });
-  dispatcher_.add_handler<CallRejectedT>([this](const Peer&, const auto& request) {
-    context_.reject_call(request.rank, request.call_name);
   });
   dispatcher_.add_handler<EndJobT>([this](const Peer&, const auto& request) {
     context_.abort_job(EXIT_FAILURE, request.reason);
@@ -89,6 +89,59 @@ void PmixService::add_request_handlers() {
           if (node != context_.get_node_index()) context_.send_to_node(node, copy);
         }
       });
+}
+
+void PmixService::add_tree_request_handlers() {
+  using namespace wire::pmi;
+  dispatcher_.add_handler<DescribeJobT>([this](const Peer& peer, const auto& request) {
+    context_.watch_job(request.job_id, [this, peer, id = request.request_id](const RemoteJob& job) {
+      const NodeIndex node = context_.get_node_index();
+      complete_request(
+          peer, id, {},
+          job.spec ? encode_frame(make_frame(describe_job(*job.spec, job.map, node))) : Bytes());
+    });
+  });
+  dispatcher_.add_handler<GetRemoteDataT>([this](const Peer& peer, const auto& request) {
+    remote_gets_.start_get(request, [peer, request](RemoteGets::Result result) {
+      if (request.extent == GetExtent::Key) {
+        const EntryList list(result.data);
+        const EntryView* entry = list.find_entry(request.key);
+        result.data = entry == nullptr ? Bytes() : encode_entries({entry, 1});
+      }
+      complete_request(peer, request.request_id,
+                       {.has_succeeded = true,
+                        .has_timed_out = result.has_timed_out,
+                        .is_group_data = result.is_group_data},
+                       std::move(result.data));
+    });
+  });
+  dispatcher_.add_handler<SpawnJobT>([this](const Peer& peer, const auto& request) {
+    if (!commits_.contains(request.request->rank)) return;
+    spawn_job(context_, request, [peer, id = request.request_id](std::string job_name) {
+      complete_request(peer, id, {}, Bytes::move_from(std::move(job_name)));
+    });
+  });
+  dispatcher_.add_handler<AccessNamesT>([this](const Peer& peer, const auto& request) {
+    if (!commits_.contains(request.rank)) return;
+    context_.access_names(request.rank, *request.request,
+                          [peer, id = request.request_id](const wire::NameResponseT& names) {
+                            complete_request(peer, id, {}, encode_frame(make_frame(names)));
+                          });
+  });
+}
+
+void PmixService::handle_job_state(const RemoteJob& job) {
+  remote_gets_.handle_job_state(job);
+  connections_.handle_job_state(job);
+}
+
+void PmixService::handle_data_response(const wire::pmi::RankDataResponseT& response,
+                                       const Bytes& data) {
+  if (response.is_from_other_job) {
+    remote_gets_.handle_response(response, data);
+  } else {
+    direct_gets_.handle_response(response, data);
+  }
 }
 
 void PmixService::handle_flushed_commits(Rank rank) {
@@ -151,12 +204,28 @@ void PmixService::add_commit(const wire::pmi::CommitT& request, const Bytes& ent
 }
 
 // Equal on all members, because a rank's nth call with one tag is part of the nth such fence.
-uint64_t PmixService::make_context_id(const wire::pmi::EnterFenceT& request) {
-  const std::string subject =
-      fmt::format("{} {}", request.tag, IndexSet::from_wire(request.participants).to_string());
+uint64_t PmixService::make_context_id(const wire::pmi::EnterFenceT& request,
+                                      const GroupMembers& members) {
+  const std::string subject = fmt::format("{} {}", request.tag, format_members(members));
   const uint64_t count = construction_counts_[store_layout::hash_key(subject)][request.rank]++;
   // libpmix takes SIZE_MAX for no id.
   return store_layout::hash_key(fmt::format("{} {}", subject, count)) >> 1;
+}
+
+std::vector<GroupValue> PmixService::list_group_values(Rank rank, uint64_t context_id,
+                                                       const Bytes& group_info) const {
+  const JobId job_id = context_.get_job().id;
+  const CommittedData& data = commits_.at(rank);
+  std::vector<GroupValue> values;
+  if (const uint32_t commit_index = data.get_version().commit_index; commit_index != 0) {
+    values.push_back(
+        {job_id, rank, std::string(kRankDataKey), commit_index, data.encode_data(Scope::Remote)});
+  }
+  if (!group_info.empty()) {
+    values.push_back({job_id, rank, make_group_data_key(context_id), /*version=*/0,
+                      Bytes::copy_from(group_info.get_span())});
+  }
+  return values;
 }
 
 // A call that times out keeps its entry, so that the rank's next call is that of the next fence.
@@ -164,9 +233,12 @@ void PmixService::enter_fence(const Peer& peer, const wire::pmi::EnterFenceT& re
                               const Bytes& group_info) {
   const Rank rank = request.rank;
   if (!commits_.contains(rank) || context_.get_job().exited_local_ranks.contains(rank)) return;
+  const GroupMembers members = decode_members(request.members);
+  const auto participants = members.find(context_.get_job().id);
+  if (participants == members.end()) return;
   commits_.at(rank).store_changes(
       [&](std::string_view key, ByteSpan value) { context_.put_value(rank, key, value); });
-  const uint64_t context_id = request.constructs_group ? make_context_id(request) : 0;
+  const uint64_t context_id = request.constructs_group ? make_context_id(request, members) : 0;
   if (!group_info.empty()) {
     context_.put_value(rank, make_group_data_key(context_id), group_info.get_span());
   }
@@ -177,21 +249,32 @@ void PmixService::enter_fence(const Peer& peer, const wire::pmi::EnterFenceT& re
     timer.start(std::chrono::seconds(request.timeout_s),
                 [peer, id] { complete_request(peer, id, {.has_timed_out = true}); });
   }
-  context_.enter_fence(rank, IndexSet::from_wire(request.participants),
-                       [this, peer, id, index, context_id](bool has_succeeded) {
-                         fence_timers_.erase(index);
-                         has_completed_fence_ = true;
-                         complete_request(
-                             peer, id, {.has_succeeded = has_succeeded, .context_id = context_id});
-                         ownerless_gets_.handle_completed_fence();
-                       },
-                       {.is_mpi_library = request.is_open_mpi,
-                        .follows_mpi_init = may_first_fence_fail_[rank],
-                        .tag = request.tag,
-                        .is_awaited = [this, index] {
-                          const auto timer = fence_timers_.find(index);
-                          return timer == fence_timers_.end() || timer->second.is_pending();
-                        }});
+  const auto complete_fence = [this, peer, id, index, context_id](bool has_succeeded) {
+    fence_timers_.erase(index);
+    has_completed_fence_ = true;
+    complete_request(peer, id, {.has_succeeded = has_succeeded, .context_id = context_id});
+    ownerless_gets_.handle_completed_fence();
+  };
+  const JobContext::FenceOptions options{.is_mpi_library = request.is_open_mpi,
+                                         .follows_mpi_init = may_first_fence_fail_[rank],
+                                         .tag = request.tag,
+                                         .is_awaited = [this, index] {
+                                           const auto timer = fence_timers_.find(index);
+                                           return timer == fence_timers_.end() ||
+                                                  timer->second.is_pending();
+                                         }};
+  if (members.size() == 1) {
+    context_.enter_fence(rank, participants->second, complete_fence, options);
+    return;
+  }
+  context_.enter_group_fence(
+      rank, members, list_group_values(rank, context_id, group_info),
+      [this, rank, members, change = request.connection_change,
+       complete_fence](bool has_succeeded) {
+        if (has_succeeded) connections_.add_fence(rank, members, change);
+        complete_fence(has_succeeded);
+      },
+      options);
 }
 
 // Open MPI's asynchronous start-up reads contact data without a fence, and the data of the owner's

@@ -5,9 +5,10 @@
 
 #include <set>
 
+#include "pmi/pmix/connections.hpp"
 #include "pmi/pmix/contact_file.hpp"
-#include "pmi/pmix/event_router.hpp"
 #include "pmi/pmix/ownerless_gets.hpp"
+#include "pmi/pmix/remote_gets.hpp"
 #include "wire/dispatcher.hpp"
 
 namespace banyan::pmi {
@@ -29,15 +30,21 @@ class PmixService {
   void deliver_event(const Peer& sender, const wire::pmi::RankEventT& event, const Bytes& info);
   void handle_flushed_commits(Rank rank);
   void handle_deaths(const IndexSet& ranks);
+  void handle_job_state(const RemoteJob& job);
+  void handle_data_response(const wire::pmi::RankDataResponseT& response, const Bytes& data);
   DirectGets& get_direct_gets() { return direct_gets_; }
   EventRouter& get_event_router() { return events_; }
 
  private:
   void add_request_handlers();
+  // Those that concern other jobs.
+  void add_tree_request_handlers();
   void add_commit(const wire::pmi::CommitT& request, const Bytes& entries);
   void enter_fence(const Peer& peer, const wire::pmi::EnterFenceT& request,
                    const Bytes& group_info);
-  uint64_t make_context_id(const wire::pmi::EnterFenceT& request);
+  uint64_t make_context_id(const wire::pmi::EnterFenceT& request, const GroupMembers& members);
+  std::vector<GroupValue> list_group_values(Rank rank, uint64_t context_id,
+                                            const Bytes& group_info) const;
   void start_get(const Peer& peer, const wire::pmi::GetRankDataT& request);
   uint32_t get_min_program_index(const wire::pmi::GetRankDataT& request) const;
   void send_local_data(const Peer& peer, const wire::pmi::GetRankDataT& request);
@@ -51,6 +58,8 @@ class PmixService {
   DirectGets direct_gets_;
   OwnerlessGets ownerless_gets_;
   EventRouter events_;
+  RemoteGets remote_gets_{context_};
+  Connections connections_{context_, events_};
   std::map<uint64_t, Timer> fence_timers_;  // by the fence's index
   uint64_t fence_count_ = 0;
   bool has_completed_fence_ = false;

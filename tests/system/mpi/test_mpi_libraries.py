@@ -167,11 +167,6 @@ def test_ranks_outlive_a_death_if_told_to_continue(mpi, program):
     assert result.assert_failure(3, "rank 1").stdout == 3 * "survived\n"
 
 
-@with_libraries(OPEN_MPI_LIBRARIES)
-def test_spawn_ends_the_job(mpi, program):
-    mpi.run_job(*TWO_BY_TWO, program, "spawn").assert_failure(1, "rank 0 called MPI_Comm_spawn")
-
-
 @with_libraries(["mpich"])
 def test_spawn_that_the_library_refuses_returns_an_error_on_all_ranks(mpi, program):
     result = mpi.run_job(*TWO_BY_TWO, program, "spawn").assert_success()
@@ -179,12 +174,16 @@ def test_spawn_that_the_library_refuses_returns_an_error_on_all_ranks(mpi, progr
 
 
 @with_libraries(OPEN_MPI_LIBRARIES)
-def test_connect_ends_the_job(mpi, program):
-    mpi.run_job(*TWO_BY_TWO, program, "connect").assert_failure(
-        1, "called MPI_Comm_", "not support"
+def test_ranks_of_one_job_connect(mpi, program, transport_variables):
+    result = mpi.run_job(*TWO_BY_TWO, program, "connect", **transport_variables)
+    assert result.assert_success().get_sorted_lines() == [*3 * ["remote_size=1"], "remote_size=3"]
+
+
+def test_pool_executor_spawns_its_workers(mpi):
+    script = (
+        "from mpi4py.futures import MPIPoolExecutor; print(*MPIPoolExecutor().map(abs, [-1, -2]))"
     )
-
-
-def test_pool_executor_ends_the_job(mpi):
-    script = "from mpi4py.futures import MPIPoolExecutor; MPIPoolExecutor(2).submit(id, 0).result()"
-    mpi.run_job("-n", 1, sys.executable, "-c", script).assert_failure(1, "called MPI_Comm_spawn")
+    result = mpi.run_job(
+        "-n", 1, "--local-nodes=1", "--universe-size=3", sys.executable, "-c", script
+    )
+    assert result.assert_success().stdout == "1 2\n"

@@ -49,5 +49,5 @@ def test_rank_that_changes_its_user_is_refused_and_ends_the_job(banyan, first_co
 
 def test_jobs_of_one_tree_have_different_secrets_in_their_namespaces(banyan):
     result = banyan.run_job("--members=2", "-n", 2, "printenv", "PMIX_NAMESPACE").assert_success()
-    secrets = {namespace[PUBLIC_LENGTH:] for namespace in result.stdout.split()}
+    secrets = {name[PUBLIC_LENGTH : name.index("@")] for name in result.stdout.split()}
     assert [len(secret) for secret in secrets] == [32, 32]

@@ -58,10 +58,22 @@ TEST_F(Pmi1SessionTest, RefusesPutsPastTheLimits) {
 }
 
 TEST_F(Pmi1SessionTest, AnswersUnsupportedCommandsWithAnError) {
-  EXPECT_THAT(send_request("cmd=publish_name service=s"), StartsWith("cmd=publish_result rc=-1"));
-  EXPECT_THAT(send_request("cmd=lookup_name service=s"), StartsWith("cmd=lookup_result rc=-1"));
   EXPECT_THAT(send_request("cmd=getbyidx"), HasSubstr("rc=-1"));
   EXPECT_THAT(host.failures, ElementsAre());
+}
+
+TEST_F(Pmi1SessionTest, PassesNameRequestsToItsHost) {
+  EXPECT_THAT(send_request("cmd=publish_name service=s"), StartsWith("cmd=publish_result rc=-1"));
+  session.handle_input("cmd=lookup_name service=s\n");
+  ASSERT_EQ(host.name_requests.size(), 1);
+  EXPECT_THAT(host.name_requests.front().keys, ElementsAre("s"));
+  wire::NameResponseT response;
+  response.names.push_back(std::make_unique<wire::PublishedNameT>(
+      wire::PublishedNameT{.type = 3, .value = std::string("port\0", 5)}));
+  session.complete_name_request(wire::NameOperation::Lookup, &response);
+  EXPECT_EQ(host.responses.back(), "cmd=lookup_result rc=0 port=port\n");
+  response.names.front()->value = "two\nlines";
+  EXPECT_THAT(format_name_response(wire::NameOperation::Lookup, &response), HasSubstr("rc=-1"));
 }
 
 TEST_F(Pmi1SessionTest, AnswersADeferredGetWhenItCompletes) {

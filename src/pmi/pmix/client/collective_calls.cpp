@@ -10,7 +10,7 @@ using enum ServiceClient::Operation;
 struct Outcome {
   pmix_status_t status = PMIX_SUCCESS;
   std::optional<uint64_t> context_id;  // of a constructed group
-  IndexSet members;                    // of a new group
+  NamedMembers members;                // of a new group
 };
 using Completion = std::function<void(Outcome)>;
 using Operation = std::function<void(Lock&, const Completion&)>;
@@ -24,33 +24,45 @@ Operation make_fence(Session& session, ServiceClient::Operation operation, const
     session.poll_daemon(lock);  // for the changes of groups
     ServiceClient& service = session.get_service();
     const ProgramHandle& caller = session.get_program();
-    ServiceClient::Fence fence = request;
-    if (fence.operation == kDestruct) {
-      fence.participants = service.find_group_members(*caller, fence.group_name);
-    } else if (processes.empty() && fence.operation == kFence) {
-      fence.participants = service.get_keys().get_map().get_all_ranks();
+    const auto start_fence = [&service, caller, request,
+                              complete](std::optional<NamedMembers> members) {
+      ServiceClient::Fence fence = request;
+      fence.members = std::move(members);
+      NamedMembers group;
+      if (fence.operation == kConstruct && fence.members) group = *fence.members;
+      service.start_fence(caller, fence, [complete, group](pmix_status_t status, uint64_t id) {
+        complete({status, id, status == PMIX_SUCCESS ? group : NamedMembers()});
+      });
+    };
+    if (request.operation == kDestruct) {
+      start_fence(service.find_named_members(*caller, request.group_name));
+    } else if (processes.empty() && request.operation == kFence) {
+      start_fence(
+          NamedMembers{{service.get_job_name(), service.get_keys().get_map().get_all_ranks()}});
     } else {
-      fence.participants = service.convert_to_ranks(*caller, processes);
+      service.resolve_members(*caller, processes, start_fence);
     }
-    IndexSet members;
-    if (fence.operation == kConstruct && fence.participants) members = *fence.participants;
-    service.start_fence(caller, fence, [complete, members](pmix_status_t status, uint64_t id) {
-      complete({status, id, status == PMIX_SUCCESS ? members : IndexSet()});
-    });
   };
 }
 
-std::vector<pmix_proc_t> list_processes(const Session& session, const IndexSet& ranks) {
+std::vector<pmix_proc_t> list_processes(const NamedMembers& members) {
   std::vector<pmix_proc_t> processes;
-  for (const Rank rank : ranks.to_vector()) processes.push_back(session.make_name(rank));
+  for (const auto& [job_name, ranks] : members) {
+    for (const Rank rank : ranks.to_vector())
+      processes.push_back(make_process_name(job_name, rank));
+  }
   return processes;
+}
+
+NamedMembers name_ranks(const Session& session, const IndexSet& ranks) {
+  return {{session.make_name(0).nspace, ranks}};
 }
 
 // The events of an invitation and of a departure are those of libpmix.
 pmix_status_t notify_group(Session& session, pmix_status_t code, std::string group_name,
                            const IndexSet& targets) {
   if (targets.empty()) return PMIX_SUCCESS;
-  std::vector<pmix_proc_t> processes = list_processes(session, targets);
+  std::vector<pmix_proc_t> processes = list_processes(name_ranks(session, targets));
   pmix_data_array_t array{PMIX_PROC, processes.size(), processes.data()};
   const std::array info{make_info(PMIX_EVENT_CUSTOM_RANGE, {PMIX_DATA_ARRAY, {.darray = &array}}),
                         make_flag_info(PMIX_EVENT_NON_DEFAULT),
@@ -78,7 +90,7 @@ Operation make_invitation(Session& session, const char* group_name, ProcessSpan 
       if (!invitation->pending_ranks.empty()) return;
       session.get_handlers().remove_handler(invitation->observer_id);
       complete({notify_group(session, PMIX_GROUP_CONSTRUCT_COMPLETE, name, invitation->members),
-                std::nullopt, invitation->members});
+                std::nullopt, name_ranks(session, invitation->members)});
     };
     const std::array codes{PMIX_GROUP_INVITE_ACCEPTED, PMIX_GROUP_INVITE_DECLINED, kDeathEventCode};
     invitation->observer_id = session.get_handlers().add_observer(
@@ -128,10 +140,11 @@ Operation make_departure(Session& session, const char* group_name) {
 // The receiver frees the array as libpmix's own.
 pmix_data_array_t make_results(const Session& session, const Outcome& outcome) {
   if (outcome.members.empty()) return {PMIX_INFO, 0, nullptr};
-  const bool has_all_ranks = outcome.members.size() == session.get_rank_count();
+  const bool has_all_ranks =
+      outcome.members == name_ranks(session, IndexSet({0, session.get_rank_count()}));
   std::vector<pmix_proc_t> members = has_all_ranks
                                          ? std::vector{session.make_name(PMIX_RANK_WILDCARD)}
-                                         : list_processes(session, outcome.members);
+                                         : list_processes(outcome.members);
   const pmix_data_array_t member_array{PMIX_PROC, members.size(), members.data()};
   const size_t count = outcome.context_id ? 2 : 1;
   auto* results = static_cast<pmix_info_t*>(std::calloc(count, sizeof(pmix_info_t)));

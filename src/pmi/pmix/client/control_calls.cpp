@@ -1,14 +1,26 @@
-// Calls to the resource manager. Of these, banyan serves only the removal of files.
+// Calls to the resource manager. Of these, banyan serves spawns and the removal of files.
 #include "pmi/pmix/client/library.hpp"
+#include "pmi/pmix/common/spawn_request.hpp"
 
 namespace banyan::pmi {
 namespace {
 
-// The other ranks of a collective call would wait forever for one that gets an error.
-pmix_status_t reject_call(Session& session, const char* call_name) {
-  if (call_name == nullptr) return PMIX_ERR_NOT_SUPPORTED;
-  return session.end_job(
-      make_frame(wire::pmi::CallRejectedT{.rank = session.get_rank(), .call_name = call_name}));
+// A program without a directory gets the caller's current one, as with libpmix.
+auto make_spawn(Session& session, InfoSpan directives, std::span<const pmix_app_t> programs) {
+  auto request = make_spawn_request(directives, programs);
+  std::array<char, PATH_MAX> directory{};
+  if (request && ::getcwd(directory.data(), directory.size()) != nullptr) {
+    for (const auto& program : request->request->programs) {
+      if (program->working_directory.empty()) program->working_directory = directory.data();
+    }
+  }
+  return [&session, request = std::move(request)](Lock&, const auto& complete) {
+    if (request) {
+      send_spawn_request(session.get_service(), session.get_program(), *request, complete);
+    } else {
+      complete(SpawnOutcome{PMIX_ERR_BAD_PARAM});
+    }
+  };
 }
 
 // The daemon removes the paths when the job's last local rank has ended.
@@ -90,25 +102,23 @@ pmix_status_t PMIx_Query_info_nb(pmix_query_t* queries, size_t query_count,
 pmix_status_t PMIx_Spawn(const pmix_info_t* info, size_t info_count, const pmix_app_t* programs,
                          size_t program_count, char* job_name) {
   BANYAN_FIND_SESSION_OR_FORWARD(PMIx_Spawn, info, info_count, programs, program_count, job_name);
-  return reject_call(*session, kSpawnCallName);
+  const auto outcome = session->run_operation<SpawnOutcome>(
+      make_spawn(*session, make_span(info, info_count), make_span(programs, program_count)),
+      {PMIX_ERR_UNREACH});
+  if (job_name != nullptr) job_name[outcome.job_name.copy(job_name, PMIX_MAX_NSLEN)] = '\0';
+  return outcome.status;
 }
 
 pmix_status_t PMIx_Spawn_nb(const pmix_info_t* info, size_t info_count, const pmix_app_t* programs,
                             size_t program_count, pmix_spawn_cbfunc_t callback, void* argument) {
   BANYAN_FIND_SESSION_OR_FORWARD(PMIx_Spawn_nb, info, info_count, programs, program_count, callback,
                                  argument);
-  return reject_call(*session, kSpawnCallName);
-}
-
-pmix_status_t PMIx_Publish(const pmix_info_t* info, size_t info_count) {
-  BANYAN_FIND_SESSION_OR_FORWARD(PMIx_Publish, info, info_count);
-  return reject_call(*session, find_collective_publication(make_span(info, info_count)));
-}
-
-pmix_status_t PMIx_Publish_nb(const pmix_info_t* info, size_t info_count, pmix_op_cbfunc_t callback,
-                              void* argument) {
-  BANYAN_FIND_SESSION_OR_FORWARD(PMIx_Publish_nb, info, info_count, callback, argument);
-  return reject_call(*session, find_collective_publication(make_span(info, info_count)));
+  return session->start_operation<SpawnOutcome>(
+      make_spawn(*session, make_span(info, info_count), make_span(programs, program_count)),
+      [callback, argument](const SpawnOutcome& outcome) {
+        pmix_proc_t child = make_process_name(outcome.job_name, 0);
+        if (callback != nullptr) callback(outcome.status, child.nspace, argument);
+      });
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
 
@@ -119,20 +129,6 @@ pmix_status_t PMIx_Publish_nb(const pmix_info_t* info, size_t info_count, pmix_o
     return PMIX_ERR_NOT_SUPPORTED;                           \
   }
 
-BANYAN_DEFINE_UNSUPPORTED(PMIx_Lookup,
-                          (pmix_pdata_t * data, size_t count, const pmix_info_t* info,
-                           size_t info_count),
-                          data, count, info, info_count)
-BANYAN_DEFINE_UNSUPPORTED(PMIx_Lookup_nb,
-                          (char** keys, const pmix_info_t* info, size_t info_count,
-                           pmix_lookup_cbfunc_t callback, void* argument),
-                          keys, info, info_count, callback, argument)
-BANYAN_DEFINE_UNSUPPORTED(PMIx_Unpublish, (char** keys, const pmix_info_t* info, size_t info_count),
-                          keys, info, info_count)
-BANYAN_DEFINE_UNSUPPORTED(PMIx_Unpublish_nb,
-                          (char** keys, const pmix_info_t* info, size_t info_count,
-                           pmix_op_cbfunc_t callback, void* argument),
-                          keys, info, info_count, callback, argument)
 BANYAN_DEFINE_UNSUPPORTED(PMIx_Allocation_request,
                           (pmix_alloc_directive_t directive, pmix_info_t* info, size_t info_count,
                            pmix_info_t** results, size_t* result_count),

@@ -54,7 +54,7 @@ std::optional<JobKeys::Subject> select_subject(Session& session, Rank owner, std
   if (!JobKeys::has_key(key) && !is_topology_key(key)) return std::nullopt;
   const Rank self = session.get_rank();
   return session.get_service().get_keys().select_subject(self, names_no_rank(owner) ? self : owner,
-                                                         directives);
+                                                         JobKeys::read_qualifiers(directives));
 }
 
 // `get` is of no key that the program has stored itself.
@@ -97,6 +97,11 @@ void start_shared_get(Session& session, ServiceClient::Get get,
 void start_get(Session& session, Lock& lock, const pmix_proc_t* process, std::string_view key,
                InfoSpan directives, const ServiceClient::GetCompletion& complete) {
   ServiceClient& service = session.get_service();
+  pmix_proc_t translated_name{};
+  if (process != nullptr && !session.get_program()->cross_job_groups.empty()) {
+    translated_name = ServiceClient::translate_name(*session.get_program(), *process);
+    process = &translated_name;
+  }
   pmix_proc_t owner = session.make_name(process == nullptr ? PMIX_RANK_UNDEF : process->rank);
   const bool has_other_namespace =
       process != nullptr && process->nspace[0] != '\0' && process->nspace != service.get_job_name();
@@ -105,7 +110,13 @@ void start_get(Session& session, Lock& lock, const pmix_proc_t* process, std::st
     const auto ranks = service.convert_to_ranks(*session.get_program(), {process, 1});
     if (!ranks) {
       const Entry* entry = session.get_values().find_entry(*process, key);
-      complete(entry == nullptr ? GetResult() : make_result(*entry));
+      if (entry == nullptr && service.is_other_job(process->nspace)) {
+        service.start_remote_get(process->nspace,
+                                 ServiceClient::make_get(process->rank, key, directives),
+                                 directives, complete);
+      } else {
+        complete(entry == nullptr ? GetResult() : make_result(*entry));
+      }
       return;
     }
     if (owner.rank != PMIX_RANK_WILDCARD) owner.rank = ranks->find_next(0).value_or(0);
@@ -156,6 +167,22 @@ pmix_status_t retain_value(Session& session, const EntryView& entry, pmix_value_
   if (!retained) retained = std::move(decoded);
   *value = &retained->get_info().front().value;
   return PMIX_SUCCESS;
+}
+
+// Runs `task` with the keys of a job. Without a name that is the caller's.
+pmix_status_t read_job_keys(Session& session, const char* job_name,
+                            const std::function<void(const JobKeys&)>& task) {
+  return session.run_operation<pmix_status_t>(
+      [&](Lock&, const auto& complete) {
+        ServiceClient& service = session.get_service();
+        const bool has_name = job_name != nullptr && *job_name != '\0';
+        service.describe_job(
+            has_name ? job_name : service.get_job_name(), [&task, complete](const JobKeys* keys) {
+              if (keys != nullptr) task(*keys);
+              complete(keys == nullptr ? PMIX_ERR_INVALID_NAMESPACE : PMIX_SUCCESS);
+            });
+      },
+      PMIX_ERR_UNREACH);
 }
 
 bool is_valid_key(const char* key) {
@@ -264,29 +291,21 @@ pmix_status_t PMIx_Resolve_peers(const char* node_name, const char* job_name, pm
   BANYAN_FIND_SESSION_OR_FORWARD(PMIx_Resolve_peers, node_name, job_name, peers, peer_count);
   *peers = nullptr;
   *peer_count = 0;
-  const Lock lock = session->acquire_lock();
-  const JobKeys& keys = session->get_service().get_keys();
-  if (job_name != nullptr && *job_name != '\0' && job_name != keys.get_job().job_name) {
-    return PMIX_ERR_INVALID_NAMESPACE;
-  }
-  const auto node = node_name == nullptr ? keys.get_job().node : keys.find_node(node_name);
-  if (!node) return PMIX_SUCCESS;
-  const std::vector<pmix_proc_t> processes = keys.list_processes(*node);
-  *peers = static_cast<pmix_proc_t*>(std::calloc(processes.size(), sizeof(pmix_proc_t)));
-  *peer_count = processes.size();
-  std::ranges::copy(processes, *peers);
-  return PMIX_SUCCESS;
+  return read_job_keys(*session, job_name, [&](const JobKeys& keys) {
+    const auto node = node_name == nullptr ? keys.get_job().node : keys.find_node(node_name);
+    if (!node || !keys.get_map().get_all_nodes().contains(*node)) return;
+    const std::vector<pmix_proc_t> processes = keys.list_processes(*node);
+    *peers = static_cast<pmix_proc_t*>(std::calloc(processes.size(), sizeof(pmix_proc_t)));
+    *peer_count = processes.size();
+    std::ranges::copy(processes, *peers);
+  });
 }
 
 pmix_status_t PMIx_Resolve_nodes(const char* job_name, char** node_list) {
   BANYAN_FIND_SESSION_OR_FORWARD(PMIx_Resolve_nodes, job_name, node_list);
   *node_list = nullptr;
-  const Lock lock = session->acquire_lock();
-  const JobKeys& keys = session->get_service().get_keys();
-  if (job_name != nullptr && *job_name != '\0' && job_name != keys.get_job().job_name) {
-    return PMIX_ERR_INVALID_NAMESPACE;
-  }
-  *node_list = ::strdup(keys.find_entry({}, PMIX_NODE_LIST).value_or(Entry()).bytes.c_str());
-  return PMIX_SUCCESS;
+  return read_job_keys(*session, job_name, [&](const JobKeys& keys) {
+    *node_list = ::strdup(keys.find_entry({}, PMIX_NODE_LIST).value_or(Entry()).bytes.c_str());
+  });
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

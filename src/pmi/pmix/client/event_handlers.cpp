@@ -17,11 +17,18 @@ struct EventHandlers::Chain {
   InfoArray results;
 };
 
-bool EventHandlers::Handler::accepts_event(const wire::pmi::RankEventT& event) const {
-  return (codes.empty() ? event.is_for_default_handlers
-                        : std::ranges::count(codes, event.code) != 0) &&
-         (!sources || sources->contains(event.source)) &&
-         !(affected_ranks & IndexSet::from_wire(event.affected_ranks)).empty();
+bool EventHandlers::Handler::accepts_event(const Event& event) const {
+  const wire::pmi::RankEventT& header = event.header;
+  const auto names_source = [&](const pmix_proc_t& process) {
+    return std::string_view(process.nspace) == event.remote_source->nspace &&
+           (process.rank == PMIX_RANK_WILDCARD || process.rank == event.remote_source->rank);
+  };
+  return (codes.empty() ? header.is_for_default_handlers
+                        : std::ranges::count(codes, header.code) != 0) &&
+         (!sources || sources->contains(header.source)) &&
+         !(affected_ranks & IndexSet::from_wire(header.affected_ranks)).empty() &&
+         (!event.remote_source || affected_processes.empty() ||
+          std::ranges::any_of(affected_processes, names_source));
 }
 
 EventHandlers::Handler* EventHandlers::find_handler(size_t handler_id) {
@@ -52,6 +59,10 @@ void EventHandlers::add_handler(std::span<const pmix_status_t> codes, InfoSpan d
                   .codes = {codes.begin(), codes.end()},
                   .affected_ranks = service.find_affected_ranks(program, directives),
                   .function = function};
+  if (handler.affected_ranks.contains(kForeignRank)) {
+    std::ranges::copy(find_affected_processes(directives),
+                      std::back_inserter(handler.affected_processes));
+  }
   if (codes.size() != 1) {
     handler.category = codes.empty() ? Category::kDefault : Category::kSeveralCodes;
   }
@@ -81,8 +92,7 @@ void EventHandlers::add_handler(std::span<const pmix_status_t> codes, InfoSpan d
         completion(status, id);
         for (const EventHandle& event : std::exchange(unhandled_events_, {})) {
           const Handler* handler = find_handler(id);
-          if (handler == nullptr || handler->codes.empty() ||
-              !handler->accepts_event(event->header) ||
+          if (handler == nullptr || handler->codes.empty() || !handler->accepts_event(*event) ||
               !dispatch_event(event, /*is_own_event=*/true)) {
             unhandled_events_.push_back(event);
           }
@@ -132,11 +142,14 @@ void EventHandlers::handle_frame(const Frame& frame) {
     dispatch_event(std::make_shared<const Event>(Event{std::move(*header), info}), false);
   } else if (const auto deaths = unpack_header<wire::pmi::RanksLostT>(frame)) {
     for (const Rank rank : IndexSet::from_wire(deaths->ranks).to_vector()) {
-      pmix_proc_t process = session_.make_name(rank);
+      const bool is_remote = !deaths->job_name.empty();
+      pmix_proc_t process =
+          is_remote ? make_process_name(deaths->job_name, rank) : session_.make_name(rank);
       Event event{.info = EntryList(encode_info(make_death_info(process)).value_or(Bytes()))};
       event.header.code = kDeathEventCode;
-      event.header.source = rank;
-      event.header.affected_ranks = IndexSet::from_indexes({rank}).to_wire();
+      event.header.source = is_remote ? kForeignRank : rank;
+      event.header.affected_ranks = IndexSet::from_indexes({event.header.source}).to_wire();
+      if (is_remote) event.remote_source = process;
       dispatch_event(std::make_shared<const Event>(std::move(event)), false);
     }
   }
@@ -149,7 +162,7 @@ bool EventHandlers::dispatch_event(const EventHandle& event, bool is_own_event) 
   std::vector<Observer> observers;
   bool has_named_code = false;
   for (const Handler& handler : handlers_) {
-    if (!(handler.is_acknowledged || is_own_event) || !handler.accepts_event(event->header)) {
+    if (!(handler.is_acknowledged || is_own_event) || !handler.accepts_event(*event)) {
       continue;
     }
     has_named_code |= !handler.codes.empty();
@@ -165,7 +178,7 @@ bool EventHandlers::dispatch_event(const EventHandle& event, bool is_own_event) 
       chain->session = session->shared_from_this();
       chain->event = event;
       chain->handler_ids = ids;
-      chain->source = session->make_name(event->header.source);
+      chain->source = event->remote_source.value_or(session->make_name(event->header.source));
       chain->info.emplace(event->info.get_entries());
       run_next_handler(std::move(chain));
     });

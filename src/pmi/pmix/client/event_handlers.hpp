@@ -19,6 +19,7 @@ class EventHandlers {
   struct Event {
     wire::pmi::RankEventT header;
     EntryList info;
+    std::optional<pmix_proc_t> remote_source;  // a dead process of another job
   };
   // For the library's own use. It runs at once, with the lock, and does not complete the event.
   using Observer = std::function<void(const Event&)>;
@@ -40,13 +41,14 @@ class EventHandlers {
  private:
   enum class Category : uint8_t { kFirst, kOneCode, kSeveralCodes, kDefault, kLast };
   struct Handler {
-    bool accepts_event(const wire::pmi::RankEventT& event) const;
+    bool accepts_event(const Event& event) const;
 
     size_t id = 0;
     Category category = Category::kOneCode;
     std::vector<pmix_status_t> codes;
     IndexSet affected_ranks;
-    std::optional<IndexSet> sources;  // nullopt: any
+    std::vector<pmix_proc_t> affected_processes;  // as its directives name them
+    std::optional<IndexSet> sources;              // nullopt: any
     std::string name;
     void* return_object = nullptr;
     pmix_notification_fn_t function = nullptr;

@@ -45,6 +45,8 @@ BANYAN_DEFINE_UTILITY(bool, PMIx_Data_decompress,
                       (const uint8_t* input, size_t input_size, uint8_t** output,
                        size_t* output_size),
                       input, input_size, output, output_size)
+BANYAN_DEFINE_UTILITY(const char*, PMIx_Get_attribute_string, (const char* name), name)
+BANYAN_DEFINE_UTILITY(const char*, PMIx_Get_attribute_name, (const char* key), key)
 BANYAN_DEFINE_UTILITY(pmix_status_t, PMIx_Load_topology, (pmix_topology_t * topology), topology)
 BANYAN_DEFINE_UTILITY(pmix_status_t, PMIx_Parse_cpuset_string,
                       (const char* text, pmix_cpuset_t* cpus), text, cpus)

@@ -84,6 +84,11 @@ inline ProcessSpan find_processes(InfoSpan directives, std::string_view key) {
   return find_array<pmix_proc_t>(directives, key, PMIX_PROC);
 }
 
+inline ProcessSpan find_affected_processes(InfoSpan directives) {
+  const ProcessSpan processes = find_processes(directives, PMIX_EVENT_AFFECTED_PROCS);
+  return processes.empty() ? find_processes(directives, PMIX_EVENT_AFFECTED_PROC) : processes;
+}
+
 // These refer to their arguments, and must not be destructed.
 inline pmix_info_t make_info(std::string_view key, const pmix_value_t& value) {
   pmix_info_t info{.key = {}, .flags = 0, .value = value};

@@ -66,21 +66,30 @@ std::span<const JobKeys::Key> JobKeys::get_keys() {
   using Keys = const JobKeys&;
   using Of = const Subject&;
   constexpr auto kGetSize = [](Keys keys, Of) { return make_uint32(keys.map_.get_rank_count()); };
+  constexpr auto kGetUniverseSize = [](Keys keys, Of) {
+    return make_uint32(keys.job_.universe_size);
+  };
   constexpr auto kGetDirectory = [](Keys keys, Of) {
-    return make_string(keys.job_.session_directory);
+    const std::string& directory = keys.job_.session_directory;
+    return directory.empty() ? Value() : make_string(directory);
   };
   constexpr auto kGetNodeSize = [](Keys keys, Of subject) {
     return make_uint32(keys.map_.get_ranks(subject.node).size());
   };
   constexpr auto kGetRank = [](Keys, Of subject) { return make_rank(subject.rank); };
-  constexpr auto kGetLocalRank = [](Keys keys, Of subject) {
-    return make_uint16(keys.get_local_rank(subject));
-  };
   static constexpr auto kKeys = std::to_array<Key>({
       {PMIX_JOBID, kJob, [](Keys keys, Of) { return make_string(keys.job_.job_name); }},
       {PMIX_JOB_SIZE, kJob, kGetSize},
-      {PMIX_UNIV_SIZE, kJob, kGetSize},
-      {PMIX_MAX_PROCS, kJob, kGetSize},
+      {PMIX_UNIV_SIZE, kJob, kGetUniverseSize},
+      {PMIX_MAX_PROCS, kJob, kGetUniverseSize},
+      {PMIX_SPAWNED, kJob,
+       [](Keys keys, Of) { return keys.job_.parent_name.empty() ? Value() : make_true(); }},
+      {PMIX_PARENT_ID, kJob,
+       [](Keys keys, Of) {
+         if (keys.job_.parent_name.empty()) return Value();
+         pmix_proc_t parent = make_process_name(keys.job_.parent_name, keys.job_.parent_rank);
+         return encode_value({}, {PMIX_PROC, {.proc = &parent}});
+       }},
       {PMIX_NPROC_OFFSET, kJob, [](Keys, Of) { return make_rank(0); }},
       {PMIX_SERVER_NSPACE, kJob, [](Keys, Of) { return make_string(kServerNamespace); }},
       {PMIX_SERVER_RANK, kJob, [](Keys, Of) { return make_rank(0); }},
@@ -167,18 +176,23 @@ std::span<const JobKeys::Key> JobKeys::get_keys() {
        [](Keys keys, Of subject) {
          return make_rank(count_lower_ranks(keys.program_ranks_[subject.program_index], subject.rank));
        }},
-      {PMIX_LOCAL_RANK, kRank, kGetLocalRank},
-      {PMIX_NODE_RANK, kRank, kGetLocalRank},
+      {PMIX_LOCAL_RANK, kRank,
+       [](Keys keys, Of subject) { return make_uint16(keys.get_local_rank(subject)); }},
+      {PMIX_NODE_RANK, kRank,
+       [](Keys keys, Of subject) {
+         const uint32_t offset = keys.is_local(subject) ? keys.job_.first_node_rank : 0;
+         return make_uint16(offset + keys.get_local_rank(subject));
+       }},
       {PMIX_PROCDIR, kRank,
        [](Keys keys, Of subject) {
-         if (subject.node != keys.job_.node) return Value();
+         if (!keys.is_local(subject)) return Value();
          return make_string(keys.job_.session_directory + '/' + std::to_string(subject.rank));
        }},
       {PMIX_REINCARNATION, kRank,
        [](Keys keys, Of subject) { return subject.node == keys.job_.node ? make_uint32(0) : Value(); }},
       {PMIX_LOCALITY_STRING, kRank,
        [](Keys keys, Of subject) {
-         if (subject.node != keys.job_.node) return Value();
+         if (!keys.is_local(subject)) return Value();
          const std::string locality(keys.get_locality(subject));
          return locality.empty() ? Value(Entry({.type = PMIX_STRING})) : make_string(locality);
        }},
@@ -209,21 +223,27 @@ JobKeys::Subject JobKeys::make_subject(Rank rank) const {
   return {rank, map_.get_node(rank), static_cast<uint32_t>(program - program_ranks_.begin())};
 }
 
+JobKeys::Qualifiers JobKeys::read_qualifiers(InfoSpan directives) {
+  Qualifiers qualifiers{.node_id = find_number(directives, PMIX_NODEID),
+                        .program_index = find_number(directives, PMIX_APPNUM)};
+  if (const char* name = find_string(directives, PMIX_HOSTNAME)) qualifiers.host_name = name;
+  return qualifiers;
+}
+
 std::optional<JobKeys::Subject> JobKeys::select_subject(Rank reader, Rank rank,
-                                                        InfoSpan directives) const {
+                                                        const Qualifiers& qualifiers) const {
   const bool has_rank = rank < map_.get_rank_count();
   if (!has_rank && rank <= PMIX_RANK_VALID) return std::nullopt;
   Subject subject = make_subject(has_rank ? rank : reader);
   subject.has_rank = has_rank;
-  std::optional<NodeIndex> node = subject.node;
-  if (const auto node_id = find_number(directives, PMIX_NODEID)) {
+  std::optional<NodeIndex> node = has_rank ? subject.node : job_.node;
+  if (const auto node_id = qualifiers.node_id) {
     const std::vector<NodeIndex> nodes = map_.get_all_nodes().to_vector();
     node = *node_id < nodes.size() ? std::optional(nodes[*node_id]) : std::nullopt;
-  } else if (const char* name = find_string(directives, PMIX_HOSTNAME)) {
-    node = find_node(name);
+  } else if (qualifiers.host_name) {
+    node = find_node(*qualifiers.host_name);
   }
-  const uint64_t program_index =
-      find_number(directives, PMIX_APPNUM).value_or(subject.program_index);
+  const uint64_t program_index = qualifiers.program_index.value_or(subject.program_index);
   if (!node || program_index >= program_ranks_.size()) return std::nullopt;
   subject.has_rank &= *node == subject.node && program_index == subject.program_index;
   subject.node = *node;
@@ -244,6 +264,10 @@ std::optional<Entry> JobKeys::find_entry(const Subject& subject, std::string_vie
   const auto keys = get_keys();
   const auto row = std::ranges::find(keys, key, &Key::name);
   if (row == keys.end() || (row->level == Level::kRank && !subject.has_rank)) return std::nullopt;
+  // Another job need not have the reader's node.
+  if (row->level == Level::kNode && !map_.get_all_nodes().contains(subject.node)) {
+    return std::nullopt;
+  }
   Value value = row->make_value(*this, subject);
   if (value) value->key = key;
   return value;

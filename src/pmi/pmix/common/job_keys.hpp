@@ -19,6 +19,13 @@ class JobKeys {
     bool has_rank = true;  // otherwise it has no keys of Level::kRank
   };
 
+  // The directives of a get that name a node or a program.
+  struct Qualifiers {
+    std::optional<uint64_t> node_id;
+    std::optional<std::string> host_name;
+    std::optional<uint64_t> program_index;
+  };
+
   // `job.map` must be valid.
   explicit JobKeys(wire::pmi::JobDescriptionT job);
 
@@ -30,9 +37,10 @@ class JobKeys {
   static bool has_key(std::string_view key);
 
   Subject make_subject(Rank rank) const;
-  // The subject of a get by `reader`, where `rank` may be a wildcard and `directives` may name a
-  // node or a program. Returns nullopt if the job lacks that.
-  std::optional<Subject> select_subject(Rank reader, Rank rank, InfoSpan directives) const;
+  // The subject of a get by `reader`, where `rank` may be a wildcard. Returns nullopt if the job
+  // lacks what it or `qualifiers` name.
+  std::optional<Subject> select_subject(Rank reader, Rank rank, const Qualifiers& qualifiers) const;
+  static Qualifiers read_qualifiers(InfoSpan directives);
   std::optional<Entry> find_entry(const Subject& subject, std::string_view key) const;
   std::vector<Entry> list_entries(const Subject& subject, Level level) const;
 
@@ -45,6 +53,10 @@ class JobKeys {
   struct Key;
   static std::span<const Key> get_keys();
 
+  // Whether it is the reader's job, and `subject` is on the reader's node.
+  bool is_local(const Subject& subject) const {
+    return subject.node == job_.node && !job_.session_directory.empty();
+  }
   std::string get_node_name(uint32_t node_id) const;
   std::string get_host_name(NodeIndex node) const;
   uint32_t get_local_rank(const Subject& subject) const;

@@ -1,5 +1,7 @@
 #include "pmi/pmix/common/service_client.hpp"
 
+#include "core/groups/members.hpp"
+#include "pmi/job_name.hpp"
 #include "pmi/pmix/common/value_codec.hpp"
 #include "pmi/pmix/pmix_limits.hpp"
 
@@ -7,30 +9,27 @@ namespace banyan::pmi {
 namespace {
 
 static_assert(kDeathEventCode == PMIX_ERR_PROC_TERM_WO_SYNC);
+static_assert(kForeignRank == PMIX_RANK_VALID);
 static_assert(kAnyOwner == PMIX_RANK_UNDEF);
 
 constexpr size_t kMaxLogSize = size_t{1} << 20;
-// Stands for the processes of other jobs among the affected ones.
-constexpr Rank kForeignRank = PMIX_RANK_VALID;
 
-template <typename Response>
-pmix_status_t get_status(const Response* response, pmix_status_t failure_status) {
-  if (response == nullptr) return PMIX_ERR_UNREACH;
-  if (response->has_timed_out) return PMIX_ERR_TIMEOUT;
-  return response->has_succeeded ? PMIX_SUCCESS : failure_status;
+// Open MPI's only fence with another job is that of MPI_Comm_disconnect.
+wire::pmi::ConnectionChange get_connection_change(const Program& caller,
+                                                  const ServiceClient::Fence& fence) {
+  using enum ServiceClient::Operation;
+  if (fence.operation == kConnect) return wire::pmi::ConnectionChange::Connect;
+  return fence.operation == kDisconnect || (fence.operation == kFence && caller.is_open_mpi)
+             ? wire::pmi::ConnectionChange::Disconnect
+             : wire::pmi::ConnectionChange::None;
 }
 
 }  // namespace
 
-template <typename Request>
-void ServiceClient::send_request(Request request, Bytes payload, Completion completion) {
-  if (!is_connected_) {
-    completion(nullptr, {});
-    return;
-  }
-  request.request_id = ++request_count_;
-  requests_[request.request_id] = std::move(completion);
-  send_frame_(make_frame(request, std::move(payload)));
+pmix_status_t ServiceClient::get_status(const Response* response, pmix_status_t failure_status) {
+  if (response == nullptr) return PMIX_ERR_UNREACH;
+  if (response->has_timed_out) return PMIX_ERR_TIMEOUT;
+  return response->has_succeeded ? PMIX_SUCCESS : failure_status;
 }
 
 bool ServiceClient::handle_frame(const Frame& frame) {
@@ -73,6 +72,15 @@ std::optional<IndexSet> ServiceClient::find_group_members(const Program& caller,
   return std::nullopt;
 }
 
+std::optional<NamedMembers> ServiceClient::find_named_members(const Program& caller,
+                                                              const std::string& name) const {
+  const auto group = caller.cross_job_groups.find(name);
+  if (group != caller.cross_job_groups.end()) return group->second;
+  const auto ranks = find_group_members(caller, name);
+  if (!ranks) return std::nullopt;
+  return NamedMembers{{get_job_name(), *ranks}};
+}
+
 std::optional<IndexSet> ServiceClient::convert_to_ranks(const Program& caller,
                                                         ProcessSpan processes) const {
   const uint32_t rank_count = keys_.get_map().get_rank_count();
@@ -97,8 +105,7 @@ std::optional<IndexSet> ServiceClient::convert_to_ranks(const Program& caller,
 }
 
 IndexSet ServiceClient::find_affected_ranks(const Program& caller, InfoSpan directives) const {
-  ProcessSpan processes = find_processes(directives, PMIX_EVENT_AFFECTED_PROCS);
-  if (processes.empty()) processes = find_processes(directives, PMIX_EVENT_AFFECTED_PROC);
+  const ProcessSpan processes = find_affected_processes(directives);
   if (processes.empty()) return IndexSet({0, kForeignRank + 1});
   IndexSet ranks;
   for (const pmix_proc_t& process : processes) {
@@ -138,10 +145,11 @@ ServiceClient::Fence ServiceClient::make_fence(Operation operation, std::string 
   return fence;
 }
 
-// Within one namespace, PMIx_Connect and PMIx_Disconnect only synchronize their participants.
+// Within one job, PMIx_Connect and PMIx_Disconnect only synchronize their participants.
 void ServiceClient::start_fence(const ProgramHandle& caller, const Fence& fence,
                                 FenceCompletion completion) {
-  if (!fence.participants || !fence.participants->contains(caller->rank)) {
+  if (!fence.members || !fence.members->contains(get_job_name()) ||
+      !fence.members->at(get_job_name()).contains(caller->rank)) {
     completion(PMIX_ERR_BAD_PARAM, 0);
     return;
   }
@@ -149,21 +157,34 @@ void ServiceClient::start_fence(const ProgramHandle& caller, const Fence& fence,
     end_job(std::move(*reason));
     return;
   }
-  if (fence.operation == Operation::kConstruct) {
-    caller->group_members[fence.group_name] = *fence.participants;
-    departed_members_.erase(fence.group_name);
-  } else if (fence.operation == Operation::kDestruct) {
+  if (fence.operation == Operation::kConstruct || fence.operation == Operation::kDestruct) {
     caller->group_members.erase(fence.group_name);
+    caller->cross_job_groups.erase(fence.group_name);
+  }
+  if (fence.operation == Operation::kConstruct && fence.members->size() > 1) {
+    caller->cross_job_groups[fence.group_name] = *fence.members;
+  } else if (fence.operation == Operation::kConstruct) {
+    caller->group_members[fence.group_name] = fence.members->at(get_job_name());
+    departed_members_.erase(fence.group_name);
   }
   const bool is_plain = fence.operation == Operation::kFence;
   const std::string subject = static_cast<char>(fence.operation) + fence.group_name;
-  send_request(wire::pmi::EnterFenceT{.participants = fence.participants->to_wire(),
-                                      .rank = caller->rank,
-                                      .timeout_s = fence.timeout_s,
-                                      .is_open_mpi = caller->is_open_mpi,
-                                      .constructs_group = fence.operation == Operation::kConstruct,
-                                      .tag = is_plain ? 0 : store_layout::hash_key(subject)},
-               fence.group_info,
+  wire::pmi::EnterFenceT request;
+  request.connection_change = get_connection_change(*caller, fence);
+  GroupMembers members;
+  for (const auto& [job_name, ranks] : *fence.members) {
+    members[parse_job_id(job_name).value_or(0)] |= ranks;
+    if (request.connection_change == wire::pmi::ConnectionChange::Disconnect) {
+      remote_keys_.erase(job_name);
+    }
+  }
+  request.members = encode_members(members);
+  request.rank = caller->rank;
+  request.timeout_s = fence.timeout_s;
+  request.is_open_mpi = caller->is_open_mpi;
+  request.constructs_group = fence.operation == Operation::kConstruct;
+  request.tag = is_plain ? 0 : store_layout::hash_key(subject);
+  send_request(std::move(request), fence.group_info,
                [caller, is_plain, completion = std::move(completion)](const Response* response,
                                                                       const Bytes&) {
                  const pmix_status_t status = get_status(response, PMIX_ERR_PROC_TERM_WO_SYNC);
@@ -413,15 +434,6 @@ void ServiceClient::send_event(wire::pmi::RankEventT event, Bytes info) {
         (IndexSet::from_wire(event.targets) - IndexSet::from_indexes({event.source})).to_wire();
   }
   send_frame_(make_frame(event, std::move(info)));
-}
-
-const char* find_collective_publication(InfoSpan info) {
-  for (const pmix_info_t& entry : info) {
-    const std::string_view key = entry.key;
-    if (key.ends_with(":connect")) return "MPI_Comm_connect";
-    if (key.ends_with(":accept")) return "MPI_Comm_accept";
-  }
-  return nullptr;
 }
 
 wire::pmi::RankAbortedT make_abort(Rank rank, int exit_code, const char* message) {

@@ -19,8 +19,26 @@
 
 namespace banyan::pmi {
 
+// Ranks, by the names of their jobs. In that order they are the members of a group.
+using NamedMembers = std::map<std::string, IndexSet>;
+
+// The message of the frame that is a response's payload.
+template <typename Message>
+std::optional<Message> unpack_payload(const Bytes& payload) {
+  const auto frame = decode_frame(Bytes::copy_from(payload.get_span()));
+  return frame ? unpack_header<Message>(*frame) : std::nullopt;
+}
+
 // One process between its PMIx_Init and PMIx_Finalize.
 struct Program {
+  // The rank whose publications Open MPI expects under keys that begin with `port`.
+  struct PortPeer {
+    std::string port;
+    JobId job_id = 0;
+    Rank rank = 0;            // or kAnyOwner
+    bool opens_port = false;  // it also publishes PORT:connect or PORT:accept
+  };
+
   // Peers may not have committed yet.
   bool is_in_mpi_start() const { return is_open_mpi && !has_completed_fence; }
 
@@ -28,8 +46,10 @@ struct Program {
   Rank rank = 0;
   bool is_open_mpi = false;  // it has committed a key of Open MPI
   bool has_completed_fence = false;
-  uint64_t ended_fence_count = 0;                 // of any operation and outcome
-  std::map<std::string, IndexSet> group_members;  // by group name
+  uint64_t ended_fence_count = 0;                        // of any operation and outcome
+  std::map<std::string, IndexSet> group_members;         // by group name
+  std::map<std::string, NamedMembers> cross_job_groups;  // likewise
+  std::optional<PortPeer> port_peer;
 };
 using ProgramHandle = std::shared_ptr<Program>;
 
@@ -42,8 +62,8 @@ class ServiceClient {
   struct Fence {
     Operation operation = Operation::kFence;
     std::string group_name;
-    std::optional<IndexSet> participants;  // nullopt fails with PMIX_ERR_BAD_PARAM
-    uint32_t timeout_s = 0;                // 0: none was given
+    std::optional<NamedMembers> members;  // nullopt fails with PMIX_ERR_BAD_PARAM
+    uint32_t timeout_s = 0;               // 0: none was given
     Bytes group_info;
   };
   struct Get {
@@ -63,6 +83,11 @@ class ServiceClient {
     std::vector<std::pair<Rank, EntryList>> local_peers;
   };
   using GetCompletion = std::function<void(GetResult)>;
+  using MembersCompletion = std::function<void(std::optional<NamedMembers>)>;
+  using DescriptionCompletion = std::function<void(const JobKeys*)>;
+  using Response = wire::pmi::RequestCompletedT;
+  // The response is null after fail_requests.
+  using Completion = std::function<void(const Response*, const Bytes& payload)>;
 
   // `store` must be open, and outlive the results of gets.
   ServiceClient(wire::pmi::JobDescriptionT job, MappedStore& store,
@@ -80,6 +105,16 @@ class ServiceClient {
   // A process is named by the job or by a group. Returns nullopt if one is not in the job.
   std::optional<IndexSet> convert_to_ranks(const Program& caller, ProcessSpan processes) const;
   std::optional<IndexSet> find_group_members(const Program& caller, const std::string& name) const;
+  // Likewise for processes of any jobs. The completion gets nullopt if one cannot exist.
+  void resolve_members(const Program& caller, ProcessSpan processes, MembersCompletion completion);
+  // Of a group of any jobs.
+  std::optional<NamedMembers> find_named_members(const Program& caller,
+                                                 const std::string& name) const;
+  // The name in its job of a process that a group of several jobs names; otherwise `process`.
+  static pmix_proc_t translate_name(const Program& caller, const pmix_proc_t& process);
+  bool is_other_job(std::string_view name) const;
+  // The completion gets nullptr unless the job exists, or this client has known it.
+  void describe_job(const std::string& name, DescriptionCompletion completion);
   // The ranks that the directives of an event or a handler name as affected; without any, all.
   IndexSet find_affected_ranks(const Program& caller, InfoSpan directives) const;
 
@@ -93,6 +128,9 @@ class ServiceClient {
   void commit_entries(Program& caller, std::span<const Entry> entries, StatusCompletion completion);
   void start_fence(const ProgramHandle& caller, const Fence& fence, FenceCompletion completion);
   void start_get(const ProgramHandle& caller, const Get& get, const GetCompletion& completion);
+  // Of a job key or a rank's value, where is_other_job(job_name).
+  void start_remote_get(const std::string& job_name, const Get& get, InfoSpan directives,
+                        const GetCompletion& completion);
   bool is_local_rank(Rank rank) const {
     return keys_.get_map().get_node(rank) == keys_.get_job().node;
   }
@@ -109,16 +147,25 @@ class ServiceClient {
                                                   pmix_data_range_t range, InfoSpan info) const;
   void send_event(wire::pmi::RankEventT event, Bytes info);
   void send_frame(const Frame& frame) { send_frame_(frame); }
+  template <typename Request>
+  void send_request(Request request, Bytes payload, Completion completion) {
+    if (!is_connected_) {
+      completion(nullptr, {});
+      return;
+    }
+    request.request_id = ++request_count_;
+    requests_[request.request_id] = std::move(completion);
+    send_frame_(make_frame(request, std::move(payload)));
+  }
+  void end_job(std::string reason);
 
  private:
-  using Response = wire::pmi::RequestCompletedT;
-  // The response is null after fail_requests.
-  using Completion = std::function<void(const Response*, const Bytes& payload)>;
+  static constexpr IndexRange kAllRanks{0, PMIX_RANK_VALID};
 
-  template <typename Request>
-  void send_request(Request request, Bytes payload, Completion completion);
+  static pmix_status_t get_status(const Response* response, pmix_status_t failure_status);
   void change_group(const wire::pmi::GroupChangeT& change);
-  void end_job(std::string reason);
+  void request_remote_data(const std::string& job_name, const Get& get,
+                           const GetCompletion& completion);
   // Runs `task` once the store has what the fences have published of `owner`.
   void fetch_rank(const Program& caller, Rank owner, const GetCompletion& completion,
                   std::function<void()> task);
@@ -136,6 +183,7 @@ class ServiceClient {
   std::map<Rank, EntryList> direct_data_;             // by owner; only if newer than the store's
   std::map<std::string, IndexSet> invited_groups_;    // members, by name
   std::map<std::string, IndexSet> departed_members_;  // by group name
+  std::map<std::string, std::unique_ptr<const JobKeys>> remote_keys_;  // by job name
 };
 
 // The info of the event that reports the death of `process`, to which it refers.
@@ -144,10 +192,6 @@ inline std::array<pmix_info_t, 2> make_death_info(pmix_proc_t& process) {
           make_flag_info(PMIX_EVENT_NON_DEFAULT)};
 }
 
-// The root of Open MPI's connect and accept publishes PORT:connect or PORT:accept, and on an error
-// returns without telling the other ranks. Returns the name of that call, or nullptr.
-const char* find_collective_publication(InfoSpan info);
-inline constexpr const char* kSpawnCallName = "MPI_Comm_spawn or PMIx_Spawn";
 wire::pmi::RankAbortedT make_abort(Rank rank, int exit_code, const char* message);
 
 }  // namespace banyan::pmi

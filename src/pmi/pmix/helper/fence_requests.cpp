@@ -13,17 +13,11 @@ void handle_fence_request(ClientConnection& connection, uint32_t tag, Unpacker& 
   const bool has_group = operation == kConstruct || operation == kDestruct;
   const std::string name = has_group ? unpacker.unpack_string().value_or("") : "";
   std::optional<std::vector<pmix_proc_t>> processes;
-  std::optional<IndexSet> participants;
-  if (operation == kDestruct && !exchanges_members) {
-    participants = server.service.find_group_members(caller, name);
-  } else {
-    processes = unpacker.unpack_processes();
-    if (processes) participants = server.service.convert_to_ranks(caller, *processes);
-  }
+  const bool lists_members = operation != kDestruct || exchanges_members;
+  if (lists_members) processes = unpacker.unpack_processes();
   const auto directives = unpacker.unpack_directives();
-  ServiceClient::Fence fence =
+  const ServiceClient::Fence request =
       ServiceClient::make_fence(operation, name, directives.value_or(InfoSpan()));
-  if (directives) fence.participants = participants;
 
   const pmix_proc_t client = server.make_name(caller.rank);
   std::string packed_members;
@@ -32,17 +26,29 @@ void handle_fence_request(ClientConnection& connection, uint32_t tag, Unpacker& 
     packed_members = pack_values(&count, 1, PMIX_SIZE, &client) +
                      pack_values(processes->data(), count, PMIX_PROC, &client);
   }
-  server.service.start_fence(
-      connection.program, fence,
-      [connection = connection.shared_from_this(), tag, operation, client,
-       packed_members = std::move(packed_members)](pmix_status_t status, size_t context_id) {
-        if (!connection->is_active) return;
-        std::string response = pack_status(status, client);
-        if (status == PMIX_SUCCESS && operation == kConstruct) {
-          response += packed_members + pack_values(&context_id, 1, PMIX_SIZE, &client);
-        }
-        connection->send_response(tag, response);
-      });
+  const auto respond = [connection = connection.shared_from_this(), tag, operation, client,
+                        packed_members = std::move(packed_members)](pmix_status_t status,
+                                                                    size_t context_id) {
+    if (!connection->is_active) return;
+    std::string response = pack_status(status, client);
+    if (status == PMIX_SUCCESS && operation == kConstruct) {
+      response += packed_members + pack_values(&context_id, 1, PMIX_SIZE, &client);
+    }
+    connection->send_response(tag, response);
+  };
+  const auto start_fence = [program = connection.program, request,
+                            respond](std::optional<NamedMembers> members) {
+    ServiceClient::Fence fence = request;
+    fence.members = std::move(members);
+    get_server().service.start_fence(program, fence, respond);
+  };
+  if (!directives || (lists_members && !processes)) {
+    start_fence(std::nullopt);
+  } else if (processes) {
+    server.service.resolve_members(caller, *processes, start_fence);
+  } else {
+    start_fence(server.service.find_named_members(caller, name));
+  }
 }
 
 }  // namespace banyan::pmi

@@ -30,11 +30,10 @@ std::string pack_data(const EntryList& data, const pmix_proc_t& client,
   return bytes;
 }
 
-// A client of release 3 or older takes us for a server before 3.1.5, and therefore looks for the
-// result of PMIX_RANK_UNDEF among the job's keys. From 5.0.5 on, a client looks there only after a
-// response, so it asks each time; its refresh would not replace a value under the owner.
+// From 5.0.5 on, a client looks for the result of PMIX_RANK_UNDEF among the job's keys, and only
+// after a response. So it asks each time; its refresh would not replace a value under the owner.
 bool expects_job_key(const ClientHandshake& client) {
-  return client.release < std::array{4, 0, 0} || client.release >= std::array{5, 0, 5};
+  return client.release >= std::array{5, 0, 5};
 }
 
 // The client's other pending gets of that owner share the response, so it has the owner's entries
@@ -62,32 +61,46 @@ std::string pack_response(const ClientConnection& connection, const ServiceClien
   return response;
 }
 
-void refresh_entries(ClientConnection& connection, uint32_t tag, Rank owner) {
+// `job_name` is that of `owner`.
+void refresh_entries(ClientConnection& connection, uint32_t tag, const std::string& job_name,
+                     Rank owner) {
   Server& server = get_server();
   const pmix_proc_t client = server.make_name(connection.program->rank);
-  // Committed entries of the reader itself would replace its later puts.
-  if (owner == client.rank) {
-    connection.send_response(tag, pack_status(PMIX_SUCCESS, client));
-    return;
+  const ServiceClient::Get get{.owner = owner,
+                               .is_immediate = true,
+                               .needs_latest_data = true,
+                               .extent = GetExtent::OwnerData};
+  const auto respond = [connection = connection.shared_from_this(), tag,
+                        client](const ServiceClient::GetResult& result) {
+    if (!connection->is_active) return;
+    connection->send_response(tag,
+                              pack_status(result.status, client) + pack_data(result.data, client));
+  };
+  if (server.service.is_other_job(job_name)) {
+    server.service.start_remote_get(job_name, get, {}, respond);
+  } else if (owner == client.rank) {
+    respond({});  // committed entries of the reader itself would replace its later puts
+  } else {
+    server.service.start_get(connection.program, get, respond);
   }
-  server.service.start_get(
-      connection.program,
-      {.owner = owner,
-       .is_immediate = true,
-       .needs_latest_data = true,
-       .extent = GetExtent::OwnerData},
-      [connection = connection.shared_from_this(), tag, client](const auto& result) {
+}
+
+ServiceClient::GetCompletion make_responder(ClientConnection& connection, uint32_t tag,
+                                            const ServiceClient::Get& get,
+                                            const pmix_proc_t& requested_name) {
+  return
+      [connection = connection.shared_from_this(), tag, get, requested_name](const auto& result) {
         if (!connection->is_active) return;
-        connection->send_response(
-            tag, pack_status(result.status, client) + pack_data(result.data, client));
-      });
+        connection->send_response(tag, pack_response(*connection, get, result, requested_name));
+      };
 }
 
 // In a large job the client has the keys of the local ranks only.
 bool send_job_key(ClientConnection& connection, uint32_t tag, const ServiceClient::Get& get,
                   InfoSpan directives, const pmix_proc_t& requested_name) {
   const JobKeys& keys = get_server().service.get_keys();
-  const auto subject = keys.select_subject(connection.program->rank, get.owner, directives);
+  const auto subject = keys.select_subject(connection.program->rank, get.owner,
+                                           JobKeys::read_qualifiers(directives));
   const auto entry = subject ? keys.find_entry(*subject, get.key) : std::nullopt;
   if (!entry) return false;
   connection.send_response(
@@ -128,23 +141,31 @@ bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
   const Rank reader = connection.program->rank;
   pmix_proc_t requested_name = make_process_name(unpacker.unpack_string().value_or(""), 0);
   if (!unpacker.unpack_value(requested_name.rank, PMIX_PROC_RANK)) return false;
-  Rank owner = requested_name.rank;
   // Before release 4.2.4, a client leaves the translation of a group's ranks to its server.
-  const bool names_group = requested_name.nspace != service.get_job_name();
+  const pmix_proc_t name = ServiceClient::translate_name(*connection.program, requested_name);
+  const bool is_remote = service.is_other_job(name.nspace);
+  const bool names_group = !is_remote && requested_name.nspace != service.get_job_name();
+  Rank owner = name.rank;
   if (names_group) {
-    const auto ranks = service.convert_to_ranks(*connection.program, {&requested_name, 1});
+    const auto ranks = service.convert_to_ranks(*connection.program, {&name, 1});
     if (!ranks || ranks->size() != 1) return false;
     owner = ranks->to_vector().front();
   }
-  const bool has_owner = owner < map.get_rank_count();
+  const bool has_owner = is_remote || owner < map.get_rank_count();
   if (is_refresh) {
-    if (has_owner) refresh_entries(connection, tag, owner);
+    if (has_owner) refresh_entries(connection, tag, name.nspace, owner);
     return has_owner;
   }
   const auto directives = unpacker.unpack_directives();
   if (!directives) return false;
   ServiceClient::Get get =
       ServiceClient::make_get(owner, unpacker.unpack_string().value_or(""), *directives);
+  if (is_remote) {
+    get.extent = GetExtent::OwnerData;
+    service.start_remote_get(name.nspace, get, *directives,
+                             make_responder(connection, tag, get, requested_name));
+    return true;
+  }
   if (has_owner ? owner == reader && !get.context_id && !names_group
                 : owner != kAnyOwner || get.key.empty() || is_reserved_key(get.key)) {
     return false;
@@ -156,12 +177,7 @@ bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
                                is_open_mpi_key(get.key) && !get.needs_latest_data &&
                                !std::exchange(connection.has_local_entries, true);
   get.extent = needs_node_data ? GetExtent::NodeData : GetExtent::OwnerData;
-  service.start_get(
-      connection.program, get,
-      [connection = connection.shared_from_this(), tag, get, requested_name](const auto& result) {
-        if (!connection->is_active) return;
-        connection->send_response(tag, pack_response(*connection, get, result, requested_name));
-      });
+  service.start_get(connection.program, get, make_responder(connection, tag, get, requested_name));
   return true;
 }
 

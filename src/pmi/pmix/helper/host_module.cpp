@@ -1,5 +1,7 @@
 #include "pmi/pmix/helper/host_module.hpp"
 
+#include "pmi/pmix/common/name_requests.hpp"
+#include "pmi/pmix/common/spawn_request.hpp"
 #include "pmi/pmix/helper/client_connection.hpp"
 #include "pmi/pmix/helper/notifications.hpp"
 #include "pmi/pmix/helper/server.hpp"
@@ -30,25 +32,51 @@ pmix_status_t handle_abort(const pmix_proc_t* process, void* /*server_object*/, 
   return PMIX_SUCCESS;
 }
 
-// Like an abort, the call never completes.
-pmix_status_t reject_call(Rank rank, const char* call_name) {
-  get_server().channel.send_frame(
-      make_frame(wire::pmi::CallRejectedT{.rank = rank, .call_name = call_name}));
+pmix_status_t spawn_job(const pmix_proc_t* process, const pmix_info_t* info, size_t info_count,
+                        const pmix_app_t* programs, size_t program_count,
+                        pmix_spawn_cbfunc_t callback, void* argument) {
+  auto request = make_spawn_request({info, info_count}, {programs, program_count});
+  if (!request) return PMIX_ERR_BAD_PARAM;
+  Server& server = get_server();
+  send_spawn_request(server.service, server.latest_programs.at(process->rank), std::move(*request),
+                     [callback, argument](const SpawnOutcome& outcome) {
+                       pmix_proc_t child = make_process_name(outcome.job_name, 0);
+                       callback(outcome.status, child.nspace, argument);
+                     });
   return PMIX_SUCCESS;
 }
 
-pmix_status_t reject_spawn(const pmix_proc_t* process, const pmix_info_t* /*job_info*/,
-                           size_t /*info_count*/, const pmix_app_t* /*applications*/,
-                           size_t /*application_count*/, pmix_spawn_cbfunc_t /*callback*/,
-                           void* /*argument*/) {
-  return reject_call(process->rank, kSpawnCallName);
+// The library may hold a lock that a callback takes, so `completion` never runs inline.
+pmix_status_t forward_name_request(const pmix_proc_t* process, wire::NameRequestT request,
+                                   const std::function<void(const NameResult&)>& completion) {
+  Server& server = get_server();
+  send_name_request(server.service, server.latest_programs.at(process->rank), std::move(request),
+                    [completion](const NameResult& result) {
+                      run_after_pending_calls([completion, result] { completion(result); });
+                    });
+  return PMIX_SUCCESS;
 }
 
-pmix_status_t reject_publication(const pmix_proc_t* process, const pmix_info_t* info,
-                                 size_t info_count, pmix_op_cbfunc_t /*callback*/,
-                                 void* /*argument*/) {
-  const char* call_name = find_collective_publication({info, info_count});
-  return call_name == nullptr ? PMIX_ERR_NOT_SUPPORTED : reject_call(process->rank, call_name);
+pmix_status_t publish_names(const pmix_proc_t* process, const pmix_info_t* info, size_t info_count,
+                            pmix_op_cbfunc_t callback, void* argument) {
+  auto request = make_publication({info, info_count});
+  if (!request) return PMIX_ERR_BAD_PARAM;
+  return forward_name_request(process, std::move(*request),
+                              [=](const NameResult& result) { callback(result.status, argument); });
+}
+
+pmix_status_t look_up_names(const pmix_proc_t* process, char** keys, const pmix_info_t* info,
+                            size_t info_count, pmix_lookup_cbfunc_t callback, void* argument) {
+  return forward_name_request(
+      process, make_key_request(wire::NameOperation::Lookup, keys, {info, info_count}),
+      [=](const NameResult& result) { report_lookup(result, callback, argument); });
+}
+
+pmix_status_t unpublish_names(const pmix_proc_t* process, char** keys, const pmix_info_t* info,
+                              size_t info_count, pmix_op_cbfunc_t callback, void* argument) {
+  return forward_name_request(
+      process, make_key_request(wire::NameOperation::Unpublish, keys, {info, info_count}),
+      [=](const NameResult& result) { callback(result.status, argument); });
 }
 
 // The library calls it for system events. A client does not report a refused registration's codes
@@ -66,8 +94,10 @@ pmix_server_module_t make_host_module() {
   return {.client_connected = &handle_connection,
           .client_finalized = &handle_finalization,
           .abort = &handle_abort,
-          .publish = &reject_publication,
-          .spawn = &reject_spawn,
+          .publish = &publish_names,
+          .lookup = &look_up_names,
+          .unpublish = &unpublish_names,
+          .spawn = &spawn_job,
           .register_events = &accept_event_registration,
           .log = &forward_log};
 }

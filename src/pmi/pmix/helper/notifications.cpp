@@ -26,12 +26,12 @@ pmix_status_t forward_event(ClientConnection& sender, Unpacker& unpacker) {
   return PMIX_SUCCESS;
 }
 
-void send_notification(uint64_t program_id, pmix_status_t code, Rank source, InfoSpan info) {
+void send_notification(uint64_t program_id, pmix_status_t code, const pmix_proc_t& source,
+                       InfoSpan info) {
   const Server& server = get_server();
   const auto entry = server.event_receivers.find(program_id);
   if (entry == server.event_receivers.end()) return;
   const pmix_proc_t receiver = server.make_name(entry->second->program->rank);
-  const pmix_proc_t source_process = server.make_name(source);
   // The receiver's encoding may lack a type.
   std::vector<pmix_info_t> packable_info;
   std::ranges::copy_if(info, std::back_inserter(packable_info), [&](const pmix_info_t& item) {
@@ -45,7 +45,7 @@ void send_notification(uint64_t program_id, pmix_status_t code, Rank source, Inf
   entry->second->send_response(kNotificationTag,
                                pack_values(&kNotifyCommand, 1, PMIX_COMMAND, &receiver) +
                                    pack_status(code, receiver) +
-                                   pack_values(&source_process, 1, PMIX_PROC, &receiver) +
+                                   pack_values(&source, 1, PMIX_PROC, &receiver) +
                                    pack_values(&info_count, 1, PMIX_SIZE, &receiver) + packed_info);
 }
 
@@ -101,13 +101,14 @@ void deliver_event(const wire::pmi::RankEventT& event, const Bytes& info) {
       entry.value = {PMIX_DATA_ARRAY, {.darray = &target_array}};
     }
   }
-  send_notification(event.program_id, event.code, event.source, entries);
+  send_notification(event.program_id, event.code, server.make_name(event.source), entries);
 }
 
 void deliver_deaths(const wire::pmi::RanksLostT& deaths) {
   for (const Rank rank : IndexSet::from_wire(deaths.ranks).to_vector()) {
-    pmix_proc_t process = get_server().make_name(rank);
-    send_notification(deaths.program_id, PMIX_ERR_PROC_TERM_WO_SYNC, rank,
+    pmix_proc_t process = deaths.job_name.empty() ? get_server().make_name(rank)
+                                                  : make_process_name(deaths.job_name, rank);
+    send_notification(deaths.program_id, PMIX_ERR_PROC_TERM_WO_SYNC, process,
                       make_death_info(process));
   }
 }

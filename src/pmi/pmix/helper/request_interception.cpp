@@ -44,6 +44,7 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_v
   Unpacker unpacker(request, &process);
   uint8_t command = 0;
   if (!unpacker.unpack_value(command, PMIX_COMMAND)) return false;
+  server.latest_programs[client.rank] = connection.program;
   switch (command) {
     case kCommitCommand:
       relay_commit(connection, unpacker);

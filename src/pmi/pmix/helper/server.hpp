@@ -16,9 +16,10 @@ struct Server {
   DaemonChannel channel;
   wire::pmi::StartServerT start;
   MappedStore store;
-  // These two are used on the library's thread once it accepts clients.
+  // These three are used on the library's thread once it accepts clients.
   ServiceClient service;
   std::map<uint64_t, std::shared_ptr<ClientConnection>> event_receivers;  // by program id
+  std::map<Rank, ProgramHandle> latest_programs;  // of each rank, the last one with a request
 };
 
 // The library's module functions have no context parameter. The first call reads StartServer.

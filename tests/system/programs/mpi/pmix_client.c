@@ -99,8 +99,6 @@ static void check_groups(void) {
 static void check_errors(void) {
   CHECK(get_number((self.rank + size / 2) % size, "absent") == UINT32_MAX);
   CHECK(get_number(size, "replaced") == UINT32_MAX);
-  const pmix_info_t service = {.key = "service", .value = {PMIX_BOOL, {.flag = true}}};
-  CHECK(PMIx_Publish(&service, 1) == PMIX_ERR_NOT_SUPPORTED);
 }
 
 // Exits with 0 at the end of stdin. `mode` is "finalize" or "exit".

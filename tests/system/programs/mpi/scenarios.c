@@ -95,11 +95,14 @@ static void connect_ranks(void) {
   char port[MPI_MAX_PORT_NAME] = "";
   MPI_Comm side;
   MPI_Comm other_side;
-  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_split(MPI_COMM_WORLD, rank > 0, 0, &side);
   if (rank == 0) MPI_Open_port(MPI_INFO_NULL, port);
   MPI_Bcast(port, sizeof port, MPI_CHAR, 0, MPI_COMM_WORLD);
   (rank == 0 ? MPI_Comm_accept : MPI_Comm_connect)(port, MPI_INFO_NULL, 0, side, &other_side);
+  int remote_size = 0;
+  MPI_Comm_remote_size(other_side, &remote_size);
+  printf("remote_size=%d\n", remote_size);
+  MPI_Comm_disconnect(&other_side);
 }
 
 static void print_hardware_communicators(void) {

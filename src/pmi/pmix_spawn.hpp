@@ -1,0 +1,13 @@
+#pragma once
+
+#include "pmi/job_context.hpp"
+#include "wire/pmi_generated.h"
+
+namespace banyan::pmi {
+
+// Starts the child job of a PMIx_Spawn. `completion` gets its name, or an empty one after a
+// failure, unless that ends the job. It runs like the callback of JobContext::spawn_job.
+void spawn_job(JobContext& context, const wire::pmi::SpawnJobT& message,
+               std::function<void(std::string job_name)> completion);
+
+}  // namespace banyan::pmi

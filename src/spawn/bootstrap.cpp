@@ -175,6 +175,11 @@ void Bootstrap::commit_joined_table(const NodeTable& table) {
   root_launch_->commit_joined_table(table);
 }
 
+std::vector<NodeIndex> Bootstrap::list_child_nodes(const NodeTable& table) const {
+  return root_launch_ ? root_launch_->list_child_nodes(table)
+                      : daemon_launch_->list_child_nodes(table);
+}
+
 LaunchPorts Bootstrap::get_ports() {
   return {*scheduler_, network_->get_transport(net::Service::kLaunch), *spawner_,
           std::bind_front(&net::Network::offer_launch_link, network_.get()),

@@ -50,6 +50,8 @@ class Bootstrap {
   // As RootLaunch::translate_map.
   std::optional<std::string> translate_map(std::vector<wire::MapBlock>& map) const;
   void commit_joined_table(const NodeTable& table);
+  // As SpawnTree::list_child_nodes.
+  std::vector<NodeIndex> list_child_nodes(const NodeTable& table) const;
 
  private:
   LaunchPorts get_ports();

@@ -55,9 +55,22 @@ Announcer::Announcer(Mesh& mesh, RecordStore& records)
 
 void Announcer::handle_announcement(const wire::AnnouncementT& announcement,
                                     const Frame& envelope) {
+  forward_envelope(IndexSet::from_wire(announcement.recipients), envelope);
+  dispatch_announcement(announcement, envelope);
+}
+
+void Announcer::deliver_if_next(const Frame& envelope) {
+  const auto announcement = unpack_header<wire::AnnouncementT>(envelope);
+  if (announcement && announcement->term == last_position_.term &&
+      announcement->sequence == last_position_.sequence + 1) {
+    dispatch_announcement(*announcement, envelope);
+  }
+}
+
+void Announcer::dispatch_announcement(const wire::AnnouncementT& announcement,
+                                      const Frame& envelope) {
   const IndexSet recipients = IndexSet::from_wire(announcement.recipients);
   const LogPosition position{announcement.term, announcement.sequence};
-  forward_envelope(recipients, envelope);
   const auto content = restore_bytes(envelope.payload, announcement.content_size);
   const auto frame = content ? decode_frame(*content) : std::nullopt;
   if (!frame) return;
@@ -99,6 +112,7 @@ void Announcer::announce_frame(const IndexSet& recipients, const Frame& frame,
     entry.required_batch = records_.request_commit();
     if (durability == Durability::kDurable) records_.hurry_batch();
   }
+  if (observer_) observer_(frame, recipients, *entry.envelope);
   send_or_hold_entry(std::move(entry));
 }
 

@@ -44,6 +44,14 @@ class Announcer {
   // announcements of the previous roots.
   void restore_announcements();
 
+  // Root only, in a tree that is not resident: `observer` sees each announcement as it is sent.
+  using Observer =
+      std::function<void(const Frame& frame, const IndexSet& recipients, const Frame& envelope)>;
+  void set_observer(Observer observer) { observer_ = std::move(observer); }
+  // On nodes: handles an envelope that has not come along the control tree, if it is for this node
+  // and follows the last one that this node has handled.
+  void deliver_if_next(const Frame& envelope);
+
   // On nodes: handlers of announcements.
   Dispatcher<>& get_dispatcher() { return dispatcher_; }
   // On nodes: handlers of announcements that this node only relays. They may run repeatedly.
@@ -64,6 +72,7 @@ class Announcer {
   };
 
   void handle_announcement(const wire::AnnouncementT& announcement, const Frame& envelope);
+  void dispatch_announcement(const wire::AnnouncementT& announcement, const Frame& envelope);
   // Holds `entry` while it needs a commit or shares a recipient with a held entry.
   void send_or_hold_entry(Entry entry);
   void release_held_entries();
@@ -84,6 +93,7 @@ class Announcer {
   ReceiptRelay receipts_;
 
   // The rest is root only.
+  Observer observer_;
   std::vector<Entry> sent_entries_;
   std::vector<Entry> held_entries_;
   IndexSet held_recipients_;

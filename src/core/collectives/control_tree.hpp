@@ -4,6 +4,7 @@
 #include "core/collectives/record_store.hpp"
 #include "core/collectives/reducer.hpp"
 #include "core/collectives/reporter.hpp"
+#include "core/collectives/spawn_shortcut.hpp"
 
 namespace banyan {
 
@@ -14,7 +15,8 @@ struct ControlTree {
         reducer(mesh),
         records(mesh),
         announcer(mesh, records),
-        reporter(mesh, announcer) {}
+        reporter(mesh, announcer),
+        shortcut(mesh, announcer, reducer) {}
 
   // On a new root, before the first frame is delivered. Ballots and reports wait until
   // `on_restored` has returned, and `on_resumed` follows them.
@@ -37,6 +39,7 @@ struct ControlTree {
   RecordStore records;
   Announcer announcer;
   Reporter reporter;
+  SpawnShortcut shortcut;
 };
 
 }  // namespace banyan

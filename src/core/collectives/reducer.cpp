@@ -44,6 +44,11 @@ void Reducer::retire_votes(const VoteKey& key) {
   erase_ballots(ballots_, key, key);
 }
 
+void Reducer::retire_vote(const VoteKey& key, uint32_t frame_type) {
+  own_votes_.erase({key, frame_type});
+  ballots_.erase({key, frame_type});
+}
+
 void Reducer::retire_votes_if(const std::function<bool(const VoteKey&)>& is_retired) {
   const auto has_retired_key = [&](const auto& entry) { return is_retired(entry.first.first); };
   std::erase_if(own_votes_, has_retired_key);

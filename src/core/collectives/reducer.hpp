@@ -52,6 +52,8 @@ class Reducer {
                  VoteLifetime lifetime = VoteLifetime::kUntilRetired);
   // Forgets the ballots of every type under `key`. Call it once the root's decision has arrived.
   void retire_votes(const VoteKey& key);
+  // The same for one type, if votes of other types may overtake the decision.
+  void retire_vote(const VoteKey& key, uint32_t frame_type);
   void retire_votes_if(const std::function<bool(const VoteKey&)>& is_retired);
   void retire_job(JobId job_id);
   size_t get_ballot_count() const { return own_votes_.size() + ballots_.size(); }

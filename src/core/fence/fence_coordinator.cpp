@@ -160,6 +160,8 @@ void FenceCoordinator::plan_transfer(OpenFence& fence, const wire::FenceEnterVot
   wire::FenceTransferRequestT& request = fence.transfer_request;
   request.id = encode_fence_id(fence.id);
   request.block_ranges = vote.block_ranges;
+  // Votes merge in the order of their arrival, and every node would sort the result.
+  std::ranges::stable_sort(request.block_ranges, {}, &wire::BlockRange::node);
   request.table_size = vote.table_size;
   request.is_streamed = vote.can_stream && !owners.empty() &&
                         should_stream(fence.job, table_bytes, fence.nodes, fence.participants,

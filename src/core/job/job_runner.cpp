@@ -140,6 +140,7 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
                                [this, &run] { record_running_ranks(run); });
   }
   start_span(run);
+  run.is_first_job = !std::exchange(has_received_job_, true);
   host_->prepare_job(*job, [this, &run](const std::optional<LaunchError>& error) {
     if (run.phase != Phase::kPreparing) return;
     run.phase = Phase::kPrepared;
@@ -156,16 +157,35 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
                                        .is_spawned = is_spawned(run.job.spec)}));
       return;
     }
-    const wire::JobPreparedT vote{.rendezvous_port = host_->get_rendezvous_port(run.job.id)};
-    finish_launch_step(run, error, make_frame(vote));
+    if (error) {
+      request_abort(run, error->exit_status, error->reason);
+    } else {
+      cast_prepared_vote(run);
+    }
   });
+}
+
+void JobRunner::cast_prepared_vote(Run& run) {
+  const JobId job_id = run.job.id;
+  const wire::JobPreparedT vote{.rendezvous_port = host_->get_rendezvous_port(job_id)};
+  const auto cast_regular_vote = [this, job_id, vote] {
+    Run* current_run = find_run(job_id);
+    if (current_run == nullptr || current_run->phase != Phase::kPrepared) return;
+    finish_launch_step(*current_run, std::nullopt, make_frame(vote));
+  };
+  if (run.is_first_job) {
+    tree_.shortcut.cast_vote(job_id, vote.rendezvous_port, cast_regular_vote);
+  } else {
+    cast_regular_vote();
+  }
 }
 
 void JobRunner::start_job(Run& run, const wire::StartJobT& announcement) {
   if (run.phase >= Phase::kStarting) return;
   run.phase = Phase::kStarting;
   run.has_started_ranks = true;
-  tree_.reducer.retire_votes(get_job_vote_key(run.job.id));
+  // A child may have started first, through the SpawnShortcut.
+  tree_.reducer.retire_vote(get_job_vote_key(run.job.id), kFrameType<wire::JobPrepared>);
   start_span(run);
   if (start_handler_) start_handler_();
   if (announcement.rendezvous_port != 0) {

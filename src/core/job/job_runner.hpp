@@ -78,6 +78,7 @@ class JobRunner : public RankEvents {
 
     const Job& job;
     Phase phase = Phase::kPreparing;
+    bool is_first_job = false;  // of this node
     bool has_started_ranks = false;
     RankSessions sessions;
     IndexSet pending_exit_ranks;            // dead, but their processes have not exited
@@ -116,6 +117,7 @@ class JobRunner : public RankEvents {
   Run* find_run(JobId job_id);
   bool refuse_if_full(const wire::JobSpecT& spec);
   void prepare_job(const wire::JobSpecT& spec);
+  void cast_prepared_vote(Run& run);
   void start_job(Run& run, const wire::StartJobT& announcement);
   void signal_job(Run& run, const wire::SignalJobT& announcement);
   void report_slow_launch(Run& run, const wire::LaunchTimedOutT& announcement);
@@ -159,6 +161,7 @@ class JobRunner : public RankEvents {
   std::map<JobId, Run> runs_;
   size_t output_window_bytes_;
   bool is_output_paused_ = false;
+  bool has_received_job_ = false;
 };
 
 }  // namespace banyan

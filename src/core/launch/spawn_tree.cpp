@@ -112,6 +112,14 @@ void SpawnTree::commit_subtree(const Frame& commit) {
   });
 }
 
+std::vector<NodeIndex> SpawnTree::list_child_nodes(const NodeTable& table) const {
+  std::vector<NodeIndex> nodes;
+  for (const auto& [link, child] : children_) {
+    if (const auto node = table.find_node(child.incarnation)) nodes.push_back(*node);
+  }
+  return nodes;
+}
+
 void SpawnTree::send_to_children(const Frame& frame) {
   for (const auto& [link, child] : children_) ports_.transport.send_frame(link, frame);
 }

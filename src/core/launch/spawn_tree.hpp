@@ -44,6 +44,9 @@ class SpawnTree : protected LinkHandler {
   SpawnTree& operator=(const SpawnTree&) = delete;
   ~SpawnTree() override;
 
+  // The nodes of `table` that this process has spawned. Call it from on_committed.
+  std::vector<NodeIndex> list_child_nodes(const NodeTable& table) const;
+
  protected:
   // Children's tickets take their version, key and options from `ticket`.
   SpawnTree(const LaunchPorts& ports, const NodeEntry& self, const wire::TicketT& ticket);

@@ -34,8 +34,7 @@ std::vector<wire::BlockRange> merge_ranges(std::vector<wire::BlockRange> ranges)
   const auto is_less = [](const wire::BlockRange& left, const wire::BlockRange& right) {
     return get_first_block(left) < get_first_block(right);
   };
-  // Votes merge in the order of their arrival, so the input consists of long sorted runs.
-  if (!std::ranges::is_sorted(ranges, is_less)) std::ranges::stable_sort(ranges, is_less);
+  if (!std::ranges::is_sorted(ranges, is_less)) std::ranges::sort(ranges, is_less);
   std::vector<wire::BlockRange> merged_ranges;
   merged_ranges.reserve(ranges.size());
   for (const wire::BlockRange& range : ranges) {

@@ -220,6 +220,7 @@ class Daemon {
             .wait_for_lease = [this] { lease_.wait_until_valid(process_.scheduler); },
             .shutdown = {.on_stopping = [this] { start_stopping(); },
                          .on_stopped = [this] { stop_after_output(); }}});
+    node_->control_tree.shortcut.set_children(process_.bootstrap->list_child_nodes(*table));
     exit_reporter_.emplace(node_->control_tree, process_.bootstrap->get_network(), watchdog_);
     if (table->is_resident()) {
       process_.event_log.flush_events();  // the directory is open before `banyan start` returns

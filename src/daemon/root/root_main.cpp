@@ -361,6 +361,7 @@ class RootProcess {
 
   void join_tree(const std::shared_ptr<const NodeTable>& table) {
     create_root(table, std::nullopt);
+    root_->control_tree.shortcut.set_children(process_.bootstrap->list_child_nodes(*table));
     watch_slurm_job(spawn_method_);
     process_.scheduler.schedule_task(membership::kFirstLeaseDuration / 2,
                                      [this] { process_.monitor.end_startup(); });

@@ -67,6 +67,7 @@ class SimulatedDaemon final : public DaemonProcess {
                           .backup_transport = &backup_transport_,
                           .get_statistics = [this] { return get_statistics(); },
                           .shutdown = make_shutdown_callbacks()});
+    node_->control_tree.shortcut.set_children(launch_.list_child_nodes(*table));
     messenger_ = &node_->messenger;
     rank_host_ = std::make_unique<MultiJobRankHost>(
         context_, *node_, [this](const auto& task) { run_with_valid_lease(task); });

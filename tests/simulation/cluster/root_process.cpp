@@ -127,6 +127,7 @@ class SimulatedRoot final : public RootProcess {
 
   void handle_commit(const std::shared_ptr<const NodeTable>& table) {
     join_tree(table, std::nullopt);
+    root_->control_tree.shortcut.set_children(launch_->list_child_nodes(*table));
     if (context_.scenario.is_resident) {
       end_startup();
       serve_clients();

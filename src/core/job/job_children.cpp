@@ -189,22 +189,20 @@ void JobCoordinator::send_to_launcher(const Run& run, const Frame& frame) const 
 // the request. So is a child that was ended before it had failed: its parent has its own cause.
 void JobCoordinator::pass_failure_to_parent(const Run& run, bool ends_parent) {
   Run* parent = find_parent(run);
-  if (!is_spawned(run.job.spec) || parent == nullptr || run.family.is_withdrawn ||
-      run.failures.empty()) {
-    return;
-  }
+  if (!is_spawned(run.job.spec) || parent == nullptr || run.family.is_withdrawn) return;
   const wire::JobFinishedT result = make_result(run);
+  if (result.exit_status == 0) return;
   // Until the child has finished, a rank's failure during the launch may yield to a node's loss.
   if (!(run.phase == Phase::kFinished ? result : run.result).has_started) return;
   const wire::FailureT failure{
       .kind = wire::FailureKind::Child,
       .exit_status = result.exit_status,
-      .text = run.failures.get_cause().kind == wire::FailureKind::Child
+      .text = !run.failures.empty() && run.failures.get_cause().kind == wire::FailureKind::Child
                   ? result.reason
                   : add_child_name(run.job.spec, result.reason),
       .nodes = result.cause_nodes,
       .rank = run.job.spec.child->index,
-      .ends_job = ends_parent && !continues_after_deaths(parent->job.spec)};
+      .ends_job = ends_parent && !does_parent_outlive(run.job.spec)};
   const bool is_first = parent->failures.empty();
   const bool is_own_term = result.failure_time.term() == tree_.mesh.get_view().get_term();
   parent->failures.add_child_failure(

@@ -494,8 +494,8 @@ void JobCoordinator::finish_job(Run& run) {
     return;
   }
   send_warnings(run);
-  const bool is_cut_short = std::exchange(run.phase, Phase::kFinished) == Phase::kEnding ||
-                            run.get_lost_nodes() == run.job.map.get_all_nodes();
+  const bool is_cut_short =
+      std::exchange(run.phase, Phase::kFinished) == Phase::kEnding || !has_survivors(run);
   pass_failure_to_parent(run, /*ends_parent=*/is_cut_short);
   wire::JobFinishedT result = make_result(run);
   result.root = subtract_baseline(ports_.get_statistics(), run.baseline);

@@ -172,8 +172,9 @@ wire::JobFinishedT JobCoordinator::make_result(const Run& run) const {
   result.warnings = run.warnings.get_lines();
   IndexSet dead_ranks = run.failed_ranks;
   // A spawned job may consist of one replacement, whose death its parent survives.
-  const bool tolerates_deaths =
-      has_survivors(run) || is_spawned(run.job.spec) || !run.failures.empty();
+  const bool tolerates_deaths = has_survivors(run) ||
+                                (is_spawned(run.job.spec) && does_parent_outlive(run.job.spec)) ||
+                                !run.failures.empty();
   const JobFailures& failures = tolerates_deaths ? run.failures : run.tolerated_deaths;
   if (tolerates_deaths && !run.tolerated_deaths.empty() &&
       !(dead_ranks.empty() && run.tolerated_deaths.get_lost_nodes().empty())) {

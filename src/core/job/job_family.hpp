@@ -6,10 +6,17 @@
 
 #include "core/base/index_set.hpp"
 #include "core/base/types.hpp"
+#include "core/job/failure_policy.hpp"
 #include "wire/child_job_generated.h"
 #include "wire/job_record_generated.h"
 
 namespace banyan {
+
+// Whether the parent of a spawned job goes on when that job is ended, or has no survivor. A parent
+// that has passed its port through PMI-1 waits for a connection, and PMI-1 cannot interrupt that.
+inline bool does_parent_outlive(const wire::JobSpecT& spec) {
+  return continues_after_deaths(spec) && spec.child->initial_values.empty();
+}
 
 struct JobFamily {
   // Returns nullptr if the run has neither a parent nor a request.

@@ -1,4 +1,4 @@
-"""MPI_Comm_spawn of the libraries that use PMI-1."""
+"""MPI_Comm_spawn with real libraries, also while nodes fail."""
 
 import psutil
 import pytest
@@ -6,7 +6,7 @@ from harness.mpi import ALL_COMPILERS, compile_program
 
 TIMEOUT_S = 60
 # Debian's MPICH uses UCX, with which it has no dynamic processes.
-LIBRARIES = sorted(ALL_COMPILERS.keys() & {"mpich5", "intel"})
+LIBRARIES = sorted(ALL_COMPILERS.keys() & {"mpich5", "intel", "openmpi5"})
 TWO_NODES = ("--local-nodes=2", "--ppn=3")
 
 
@@ -53,12 +53,21 @@ def test_node_loss_while_ranks_start_fails_only_that_spawn(mpi, program, tmp_pat
     assert "cannot spawn: lost localhost (node 2) with rank 2 during the launch" in result.stderr
 
 
-def test_node_loss_before_the_connection_ends_both_jobs(mpi, program):
-    job = mpi.start_job("--local-nodes=2", "--ppn=2", "-n", 1, program, "stall", 3)
+def test_death_of_the_only_child_before_the_connection_ends_a_tolerant_parent(mpi, program):
+    result = mpi.run_job("--on-failure=tolerate", "-n", 1, program, "crash", 1)
+    assert result.exit_status != 0  # Open MPI returns an error, and the default handler aborts
+    assert "child job 1" in result.stderr
+    assert "signal 9" in result.stderr
+
+
+@pytest.mark.parametrize("policy", ["auto", "tolerate"])
+def test_node_loss_before_the_connection_ends_both_jobs(mpi, program, policy):
+    options = ("--local-nodes=2", "--ppn=2", f"--on-failure={policy}")
+    job = mpi.start_job(*options, "-n", 1, program, "stall", 3)
     job.wait_for_output("stalled", count=3, timeout_s=TIMEOUT_S)
     daemon_pids = job.read_stdout().split()[1::2]
     psutil.Process(int(max(daemon_pids, key=daemon_pids.count))).kill()
     result = job.wait_for_exit()
     assert result.exit_status != 0
-    assert "lost localhost (node 1) with ranks 1-2" in result.stderr
+    assert "localhost (node 1) with ranks 1-2" in result.stderr
     assert "sum" not in result.stdout

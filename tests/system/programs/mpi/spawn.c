@@ -1,5 +1,6 @@
 /* MPI_Comm_spawn with a real library. The first argument of a parent names a scenario. */
 #include <mpi.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -96,6 +97,7 @@ int main(int argument_count, char** arguments) {
     fflush(stdout);
     if (strcmp(getenv("BANYAN_RANK"), "0") != 0) pause();
   }
+  if (strcmp(arguments[1], "crash") == 0 && argument_count == 2) raise(SIGKILL);
   MPI_Init(&argument_count, &arguments);
   MPI_Comm parent = MPI_COMM_NULL;
   MPI_Comm_get_parent(&parent);

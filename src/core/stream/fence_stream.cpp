@@ -12,8 +12,9 @@ constexpr size_t kMaxReadAheadBytes = 4 * kStreamWindowBytes;
 
 // A byte along the routes costs as much as this many over the transfer graph.
 constexpr size_t kRoutedByteCost = 4;
-// With so many silent nodes the other holders are probably silent too, and each costs a timeout.
 constexpr uint32_t kMassFailureSuspectCount = 4;
+// The machine's memory is checked once for so many cached bytes.
+constexpr size_t kCacheCheckBytes = size_t{1} << 20;
 
 // A longer time without a chunk shows a paused peer, and not the speed of the network.
 constexpr Duration kMaxCountedCopyGap = std::chrono::milliseconds(250);
@@ -310,10 +311,24 @@ void FenceStream::set_background_state(BackgroundState state) {
   }
 }
 
+// Nothing can be evicted, because a get returns a pointer into the store. So records that no reader
+// waits for leave half of the store, and half of the machine's stores, to those that one does.
 bool FenceStream::can_cache_bytes(size_t byte_count) const {
   const JobStore& store = services_.store;
   if (plan_.can_store_table) return byte_count <= store.get_free_headroom_bytes();
-  return leaves_half_of_limit(store, byte_count) || store.can_use_overflow(byte_count);
+  const Segment& segment = store.get_segment();
+  const size_t overflow_bytes = segment.get_overflow_bytes();
+  if (!leaves_half_of_limit(store, byte_count) &&
+      byte_count + overflow_bytes / 2 > store.get_free_overflow_bytes()) {
+    return false;
+  }
+  if (overflow_bytes > 0 && byte_count > cacheable_bytes_) {
+    const size_t kept_bytes = (store.get_limit_bytes() + overflow_bytes) / 2;
+    if (!segment.can_use_overflow(kept_bytes + byte_count + kCacheCheckBytes)) return false;
+    cacheable_bytes_ = byte_count + kCacheCheckBytes;
+  }
+  cacheable_bytes_ -= std::min(cacheable_bytes_, byte_count);
+  return true;
 }
 
 // A reservation already counts these records against the limit.
@@ -354,6 +369,11 @@ void FenceStream::request_backup_records(Rank rank) {
 
 std::optional<NodeIndex> FenceStream::select_owner_source(NodeIndex owner, bool is_direct,
                                                           const IndexSet& suspects) {
+  // Without deaths every owner has a holder, and only the relay needs to know which.
+  if (!is_direct && dead_node_count_ == 0 && !local_relays_.empty() &&
+      !suspects.contains(local_relays_.front())) {
+    return local_relays_.front();
+  }
   std::optional<NodeIndex>& holder = nearest_holders_[layout_->routes.find_gateway(owner)];
   if (!holder) holder = find_nearest_holder(owner);
   const auto can_use_backup = [this] {
@@ -376,10 +396,19 @@ std::optional<NodeIndex> FenceStream::select_owner_source(NodeIndex owner, bool 
   }
   const NodeIndex node = select_node(owner, *holder, is_direct, suspects);
   if (suspects.empty() || !can_use_backup()) return node;
-  const bool is_hedged_in_mass_failure =
-      node != select_node(owner, *holder, is_direct, {}) && !suspects.contains(kBackupNode) &&
-      (suspects - mesh_.get_view().dead_nodes).size() >= kMassFailureSuspectCount;
+  const bool is_hedged_in_mass_failure = node != select_node(owner, *holder, is_direct, {}) &&
+                                         !suspects.contains(kBackupNode) &&
+                                         is_mass_failure(suspects);
   return suspects.contains(node) || is_hedged_in_mass_failure ? kBackupNode : node;
+}
+
+// If most peers are silent, the other holders probably are too, and each costs a timeout. Otherwise
+// they serve the hedges, which all nodes together could not get from the backup's one link.
+bool FenceStream::is_mass_failure(const IndexSet& suspects) {
+  const uint32_t silent_count = (suspects - mesh_.get_view().dead_nodes).size();
+  return silent_count >= kMassFailureSuspectCount &&
+         silent_count > std::max(fetcher_.get_monitor().get_responsive_count(),
+                                 puller_.get_monitor().get_responsive_count());
 }
 
 // Only the nearest holder is approached through relays, because they would turn back to it.

@@ -95,6 +95,7 @@ class FenceStream : private RecordFetcher::Stream {
   // `holder` is the nearest live one.
   NodeIndex select_node(NodeIndex owner, NodeIndex holder, bool is_direct,
                         const IndexSet& suspects) const;
+  bool is_mass_failure(const IndexSet& suspects);
   void start_relaying();
   void update_local_relays();
   void report_lost_values(NodeIndex owner);
@@ -124,6 +125,7 @@ class FenceStream : private RecordFetcher::Stream {
   IndexSet pending_copies_;                            // by owner
   NodeMap<std::optional<NodeIndex>> nearest_holders_;  // a cache, by the owner's gateway
   std::vector<NodeIndex> local_relays_;
+  mutable size_t cacheable_bytes_ = 0;  // until the machine's memory is checked again
   uint32_t dead_node_count_ = 0;
   bool replaces_gateway_ = false;
   bool is_table_required_ = false;

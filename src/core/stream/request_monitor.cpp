@@ -53,6 +53,7 @@ void RequestMonitor::complete_request(const Request& request) {
 void RequestMonitor::record_answer(NodeIndex peer) {
   Peer& state = peers_[peer];
   state.silent_check_count = 0;
+  state.answer_time = checked_time_;
   unanswered_suspicion_count_ = 0;
   if (!suspects_.contains(peer)) return;
   suspects_.erase(peer);
@@ -88,6 +89,11 @@ void RequestMonitor::check_peers() {
     has_new_suspect = true;
   }
   if (!has_new_suspect) return;
+  responsive_count_ = std::ranges::count_if(peers_, [&](const auto& entry) {
+    const auto& [node, peer] = entry;
+    return peer.answer_time && checked_time_ - *peer.answer_time <= 2 * timeout &&
+           !suspects_.contains(node);
+  });
   ++unanswered_suspicion_count_;
   on_suspicion_();
 }

@@ -40,12 +40,15 @@ class RequestMonitor {
   // Also a partial or late answer.
   void record_answer(NodeIndex peer);
   const IndexSet& get_suspects() const { return suspects_; }
+  // The peers that had answered within two timeouts when the last suspect was found.
+  uint32_t get_responsive_count() const { return responsive_count_; }
 
  private:
   struct Peer {
     uint32_t request_count = 0;
     uint32_t silent_check_count = 0;
-    Duration suspicion_timeout{};  // the one that last made it a suspect
+    Duration suspicion_timeout{};         // the one that last made it a suspect
+    std::optional<Duration> answer_time;  // checked_time_ at its last answer
   };
 
   Duration get_check_interval() const;
@@ -57,6 +60,7 @@ class RequestMonitor {
   std::map<NodeIndex, Peer> peers_;
   size_t request_count_ = 0;
   IndexSet suspects_;
+  uint32_t responsive_count_ = 0;
   bool has_only_local_peers_ = true;
   Duration mean_latency_{};
   int latency_sample_count_ = 0;

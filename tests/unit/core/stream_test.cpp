@@ -679,6 +679,29 @@ TEST_F(StreamTest, SurvivorsOfAMassFailureReadEveryValue) {
   }
 }
 
+TEST_F(StreamTest, OtherNodesServeTheGetsWhileAQuarterIsSilent) {
+  constexpr uint32_t kLargeNodeCount = 256;
+  constexpr uint32_t kRanksPerNode = 16;
+  constexpr uint32_t kReadCount = 8;
+  constexpr size_t kValueSize = 200;
+  start_cluster(kRanksPerNode, 0, kLargeNodeCount);
+  for (const Rank rank : all_ranks_.to_vector()) put_value(rank, kValueSize);
+  run_fence(all_ranks_, 2s);
+  const uint64_t earlier_bytes = cluster_->get_backup().get_sent_bytes();
+  std::minstd_rand random(1);
+  uint32_t read_count = 0;
+  for (NodeIndex node = 0; node < kLargeNodeCount; ++node) {
+    if (random() / 7 % 4 == 0) cluster_->silence_node(node);
+  }
+  for (const Rank reader : all_ranks_.to_vector()) {
+    if (cluster_->is_silent(reader / kRanksPerNode)) continue;
+    start_dependent_reads(reader, kReadCount, [&] { return random() % all_ranks_.size(); });
+    read_count += kReadCount;
+  }
+  EXPECT_EQ(collect_success_count(2s), read_count);
+  EXPECT_LT(cluster_->get_backup().get_sent_bytes() - earlier_bytes, read_count * kValueSize / 10);
+}
+
 TEST_F(StreamTest, BackupServesTheValuesOfDeadHolders) {
   for (const size_t store_limit_bytes : {size_t{0}, 30 * kNodeBytes}) {
     run_wireup(1, store_limit_bytes);
@@ -755,6 +778,19 @@ TEST_F(StreamTest, TablePastTheLimitIsReadableUntilTheStoreIsFull) {
   EXPECT_EQ(collect_success_count(), 29U);
   EXPECT_EQ(read_counts_[Status::kLimitExceeded], kNodeCount - 29);
   run_fence(all_ranks_);
+}
+
+TEST_F(StreamTest, PrefetchPastTheLimitLeavesHalfOfTheOverflowToGets) {
+  overflow_bytes_ = 20 * kNodeBytes;
+  run_wireup(1, 20 * kNodeBytes);
+  cluster_->get_participant(0).prefetch_ranks(FenceCluster::kJobId, all_ranks_);
+  cluster_->run_for(1s);
+  std::vector<Rank> owners = all_ranks_.to_vector();
+  std::erase_if(owners, [&](Rank owner) { return !cluster_->get_reader(0).is_stale(owner); });
+  EXPECT_LT(owners.size(), kNodeCount - kHolderCount);
+  ASSERT_GE(owners.size(), 10U);
+  for (const Rank owner : std::span(owners).first(10)) start_read(0, owner);
+  EXPECT_EQ(collect_success_count(), 10U);
 }
 
 TEST_F(StreamTest, OneNodeCanMakeTheFenceCollect) {

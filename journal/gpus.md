@@ -37,3 +37,17 @@ JAX reads its rank and size only through a cluster type. Slurm's variables would
 Open MPI 4.1 and 5.0 tolerate under banyan.
 
 PyTorch programs call `set_device(LOCAL_RANK)`, which fails if a rank sees one GPU. `LOCAL_RANK=0` would break those that let local rank 0 prepare data, so ranks see all of the job's GPUs on their node.
+
+## On a real GPU
+
+One NVIDIA H200 in a VM, with 5f8a7ff3 and a CUDA program that runs a kernel, checks its result, and prints the device's UUID and its own start and end.
+
+| Case | Result |
+|---|---|
+| `--gpus-per-rank 1`, also with `--bind-to core` | The rank got the UUID that `nvidia-smi -L` prints, and the right result |
+| Three members, cold and resident; two concurrent launches | They ran one after another, 0.11 to 0.13 s apart, and never overlapped |
+| Two ranks, two GPUs per rank, or an empty `CUDA_VISIBLE_DEVICES` | Refused with 125, naming the usable devices |
+| `CUDA_VISIBLE_DEVICES=0` | Passed on as 0 |
+| `--framework torch`, one rank | `init_process_group("nccl")` and an allreduce succeeded |
+
+Nothing failed. One GPU cannot show the choice of near devices.

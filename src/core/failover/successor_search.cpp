@@ -117,21 +117,40 @@ void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed, Du
   const bool is_root_lost = !has_root_crashed && may_root_be_starved()
                                 ? search_.silent_round_count > kRoundsBeforeMoreHosts
                                 : root_silence >= kRootTimeout;
-  if (is_root_lost && is_lowest && is_connected && !has_candidate) {
+  const bool awaits_pongs =
+      !lower_nodes.empty() && context_.get_time() < search_.min_candidate_time;
+  if (is_root_lost && is_lowest && is_connected && !awaits_pongs && !has_candidate) {
     start_candidate(root_silence, has_root_crashed);
   }
   send_pings(lower_nodes, higher_nodes);
   search_.has_pinged_all = true;
+  search_.ping_time = context_.get_time();
 }
 
-void SuccessorSearch::send_pings(const std::vector<NodeIndex>& lower_nodes,
-                                 const std::vector<NodeIndex>& higher_nodes) {
+void SuccessorSearch::record_higher_node() {
+  const int64_t previous_round = std::exchange(search_.higher_round, search_.round);
+  if (!search_.has_pinged_all || std::max<int64_t>(previous_round, 0) >= search_.round - 1) return;
+  // PeerLinks redials no earlier.
+  const TimePoint time = std::max(context_.get_time(), search_.ping_time + kHeartbeatInterval / 2);
+  search_.min_candidate_time = time + 2 * kMaxExchangeDelay;
+  ping_timer_.start(time - context_.get_time(), [this] {
+    ping_lower_nodes((get_hosts() & IndexSet({0, context_.self})).to_vector());
+  });
+}
+
+void SuccessorSearch::ping_lower_nodes(const std::vector<NodeIndex>& lower_nodes) {
   const Frame ping = make_frame(wire::MembershipPingT{.node = context_.self});
   for (size_t distance = 1; distance <= lower_nodes.size(); distance *= 2) {
     links_.send_frame(lower_nodes[lower_nodes.size() - distance], ping);
   }
   if (!lower_nodes.empty()) links_.send_frame(lower_nodes.front(), ping);
+}
+
+void SuccessorSearch::send_pings(const std::vector<NodeIndex>& lower_nodes,
+                                 const std::vector<NodeIndex>& higher_nodes) {
+  ping_lower_nodes(lower_nodes);
   if (higher_nodes.empty()) return;
+  const Frame ping = make_frame(wire::MembershipPingT{.node = context_.self});
   // If the fixed choices are all lost, each round tries another node.
   constexpr size_t kPrimeStride = 16411;
   static_assert(kPrimeStride > kMaxNodeCount);
@@ -159,7 +178,7 @@ void SuccessorSearch::handle_frame(LinkId link, std::optional<NodeIndex> peer, c
   if (const auto* ping = get_header<wire::MembershipPing>(frame)) {
     if (links_.reject_dead_sender(link, ping->node())) return;
     if (ping->node() > context_.self && is_remote_node(ping->node())) {
-      search_.higher_round = search_.round;
+      record_higher_node();
     }
     context_.transport.send_frame(link, make_frame(wire::MembershipPongT{
                                             .node = context_.self,
@@ -177,7 +196,7 @@ void SuccessorSearch::handle_frame(LinkId link, std::optional<NodeIndex> peer, c
     if (*peer < context_.self && pong->can_host_root() && !search_.failed_hosts.contains(*peer)) {
       defer_to_node(*peer, pong->is_candidate_machine());
     } else if (is_remote_node(*peer)) {
-      search_.higher_round = search_.round;
+      record_higher_node();
     }
   }
 }

@@ -8,7 +8,8 @@
 // A host pings one lower host each round and, if that is silent, the nodes at distances of 2^k, so
 // a lost run of low nodes of any length costs no more time than one. It starts a candidate if no
 // lower node answers and a higher one does: in an outage of the network no node does. Two
-// candidates at once are harmless.
+// candidates at once are harmless, but many delay each other. So when a higher node is heard again,
+// the lower ones get a further ping, which the outage cannot have dropped.
 //
 // A firewall can let a machine answer pings, but keep its candidate from winning. The search then
 // skips the nodes of that machine.
@@ -39,7 +40,10 @@ class SuccessorSearch {
   void run_round(Duration root_silence, bool has_root_crashed, Duration timer_delay,
                  const membership::Relay* relay);
   // A heartbeat has arrived.
-  void end_search() { search_ = {}; }
+  void end_search() {
+    search_ = {};
+    ping_timer_.cancel();
+  }
   // Of any heartbeat.
   void record_term(Term term);
   // Accepts any frame.
@@ -55,6 +59,8 @@ class SuccessorSearch {
     int64_t higher_round = -1;
     int64_t overloaded_round = -1;  // the last one that began late
     bool has_pinged_all = false;
+    TimePoint ping_time;
+    TimePoint min_candidate_time = TimePoint::min();  // lower nodes may answer until then
     std::optional<NodeIndex> lower_node;
     bool is_candidate_machine = false;  // see MembershipPong
     // By lower node: the rounds in which it has answered for another machine's candidate.
@@ -71,6 +77,8 @@ class SuccessorSearch {
   bool may_root_be_starved() const;
   void defer_to_node(NodeIndex lower_node, bool is_candidate_machine);
   bool is_remote_node(NodeIndex node) const;
+  void record_higher_node();
+  void ping_lower_nodes(const std::vector<NodeIndex>& lower_nodes);
   void send_pings(const std::vector<NodeIndex>& lower_nodes,
                   const std::vector<NodeIndex>& higher_nodes);
   void start_candidate(Duration root_silence, bool has_root_crashed);
@@ -86,6 +94,7 @@ class SuccessorSearch {
   Term own_term_ = 0;
   TimePoint own_term_time_ = TimePoint::min();
   bool is_candidate_starting_ = false;
+  Timer ping_timer_{context_.scheduler};
 };
 
 }  // namespace banyan::failover

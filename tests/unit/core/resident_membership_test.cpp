@@ -49,6 +49,59 @@ TEST_P(ResidentMembershipTest, OverloadStartsFewCandidates) {
   expect_no_death(cluster);
 }
 
+// TCP retransmits the first pings of the outage just after its end, between two rounds.
+TEST_P(ResidentMembershipTest, OutageInTheSearchStartsOneCandidate) {
+  constexpr uint32_t kNodeCount = 20;
+  for (Duration delay = 300ms; delay < 700ms; delay += 20ms) {
+    for (const Duration duration : {2900ms, 2950ms, 3000ms}) {
+      SCOPED_TRACE(testing::Message() << delay / 1ms << " ms, " << duration / 1ms << " ms");
+      MembershipCluster cluster(kNodeCount, 2, GetParam(), /*is_resident=*/true);
+      cluster.start_all();
+      for (const NodeIndex node : {kRootNode, 0U, 1U}) cluster.get_process(node).pause();
+      cluster.run_for(delay);
+      cluster.get_network().block_all();
+      cluster.run_for(duration);
+      cluster.get_network().heal_partitions();
+      cluster.run_for(2 * membership::kHeartbeatInterval + 2 * membership::kMaxExchangeDelay);
+      EXPECT_GE(cluster.get_member(2).candidate_count, 1);
+      uint32_t other_count = 0;
+      for (NodeIndex node = 4; node < kNodeCount; ++node) {
+        other_count += cluster.get_member(node).candidate_count;
+      }
+      EXPECT_EQ(other_count, 0);
+    }
+  }
+}
+
+// From now on, in each round one more head of a group pauses for 2 s.
+void pause_heads_in_turn(MembershipCluster& cluster, Duration duration) {
+  const Tree tree = cluster.get_tree();
+  Duration delay{};
+  for (NodeIndex node = 0; node < cluster.get_node_count() && delay < duration; ++node) {
+    if (tree.get_children(node).empty()) continue;
+    cluster.get_network().get_scheduler().schedule_task(
+        delay, [&cluster, node] { cluster.get_process(node).pause_for(2s); });
+    delay += membership::kHeartbeatInterval;
+  }
+}
+
+TEST_P(ResidentMembershipTest, OverloadCausesFewViewsAndProlongsTheFailureTimeout) {
+  for (const bool is_resident : {false, true}) {
+    constexpr uint32_t kNodeCount = 300;
+    MembershipCluster cluster(kNodeCount, 8, GetParam(), is_resident);
+    cluster.start_all();
+    pause_heads_in_turn(cluster, 12s);
+    cluster.get_process(kNodeCount - 1).pause_for(6s);
+    cluster.run_for(7s);
+    EXPECT_LE(cluster.get_view().epoch, 3);
+    expect_no_death(cluster);
+    cluster.get_process(kNodeCount - 1).lose_machine();
+    cluster.run_for(8s);
+    EXPECT_EQ(cluster.get_view().dead_nodes, IndexSet::from_indexes({kNodeCount - 1}));
+    EXPECT_EQ(cluster.get_violations(), std::vector<std::string>());
+  }
+}
+
 TEST_P(ResidentMembershipTest, OverloadOfAllProcessesCausesNoDeath) {
   for (const bool is_resident : {false, true}) {
     for (const Duration max_wait_time : {300ms, 1000ms, 2000ms, 4000ms}) {

@@ -178,10 +178,12 @@ void RootMembership::advance_round() {
     update_suspects();
     stale_nodes_ = find_silent_nodes(kBypassTimeout) - get_starting_nodes();
     propose_change();
+    const bool is_overloaded =
+        overload_detector_.find_overload_round() >= get_round(state_.get_cutoff(kFailureTimeout));
+    // The renewals of leases wait in the queues of starved machines, which no kernel reports.
+    if (is_overloaded) state_.cpu_wait_time_ms += kHeartbeatInterval / std::chrono::milliseconds(1);
     if (state_.is_view_published()) {
-      const Round first_round = get_round(state_.get_cutoff(kFailureTimeout));
-      publish_view(bypass_policy_.choose_bypasses(
-          get_starting_nodes(), overload_detector_.find_overload_round() >= first_round));
+      publish_view(bypass_policy_.choose_bypasses(get_starting_nodes(), is_overloaded));
     }
   }
   start_round();

@@ -206,6 +206,8 @@ class Soak:
             tasks = [pool.submit(self.submit_ensembles, i) for i in range(self.options.submitters)]
             if self.options.node_lifetime:
                 tasks.append(pool.submit(self.replace_dead_nodes))
+            for task in tasks:  # Only a violation ends one early.
+                task.add_done_callback(lambda _: self.host.is_ending.set())
             try:
                 self.host.run_until_end(self.replace_tree if self.options.resume_interval else None)
             finally:

@@ -109,6 +109,8 @@ class LocalHost:
                 interval = self._random.uniform(0.5, 1.5) * options.fault_interval
                 root_fault_time = self._get_time() + interval
             elif due := [daemon for daemon, at in self._failure_times.items() if at <= now]:
+                if not self._can_lose_node():
+                    continue
                 del self._failure_times[due[0]]
                 kinds = ["kill", "freeze"] + (["cut"] if options.cut_command else [])
                 self._inject_fault("node", due[0], self._random.choice(kinds))
@@ -124,6 +126,13 @@ class LocalHost:
 
     def _get_time(self) -> float:
         return time.monotonic() - self._start_time
+
+    def _can_lose_node(self) -> bool:
+        """A tree survives only while over half of its nodes remain. Faults that became due during
+        a freeze would otherwise take more, faster than `nodes add` replaces them."""
+        if not self.options.node_lifetime:
+            return True
+        return bool(2 * (len(self._failure_times) - 1) > self.options.local_nodes)
 
     def _find_daemons(self) -> None:
         for path in sorted(set(self.options.directory.glob("ranks.*")) - self._known_paths):

@@ -7,11 +7,11 @@ namespace banyan {
 namespace {
 
 // Of a node whose command has ended before it named the host. No host has this name.
-constexpr const char* kUnnamedHost = "?";
+constexpr char kUnnamedHost = '?';
 
 // RootConnection restores both vectors.
 void compact_description(wire::TreeDescriptionT& description) {
-  std::ranges::replace(description.hosts, "", kUnnamedHost);
+  std::ranges::replace(description.hosts, std::string(), std::string(1, kUnnamedHost));
   description.host_list = encode_host_list(std::exchange(description.hosts, {}));
   std::vector<uint32_t>& counts = description.slot_counts;
   while (counts.size() > 1 && counts.back() == counts[counts.size() - 2]) counts.pop_back();

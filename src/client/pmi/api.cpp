@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <mutex>
 
+#include "client/deadline.hpp"
 #include "client/monitor.hpp"
 #include "client/parse_integer.hpp"
 #include "client/pmi/direct_reader.hpp"
@@ -146,8 +147,8 @@ void flush_streams() {
     if (::__fpending(stream) == 0) continue;
     if (!is_private_pipe(stream) || !start_flush_thread(stream)) std::fflush(stream);
   }
-  for (int elapsed_ms = 0; pending_flush_count > 0 && elapsed_ms < kPipeFlushTimeoutMs;
-       elapsed_ms += kFlushPollIntervalMs) {
+  const Deadline deadline(kPipeFlushTimeoutMs);
+  while (pending_flush_count > 0 && !deadline.has_passed()) {
     timespec interval{.tv_nsec = kFlushPollIntervalMs * 1'000'000L};
     TEMP_FAILURE_RETRY(::nanosleep(&interval, &interval));
   }

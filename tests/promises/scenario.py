@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import time
+from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -300,18 +301,17 @@ class Scenario:
         is subtracted, but only from the time after the rank was last seen running.
         """
         last_times: dict[int, float] = {}
-        deferrals_s: dict[int, float] = {}
+        deferrals_s: defaultdict[int, float] = defaultdict(float)
         running_ranks = list(ranks)
         end_time = time.time() + TERMINATION_TIMEOUT_S
         while running_ranks and (poll_time := time.time()) < end_time:
             running_ranks = [rank for rank in running_ranks if not has_exited(self.ranks[rank])]
             for rank in running_ranks:
-                deferral_s = 0.0
+                # The deferral persists: SIGKILL ends the stopped state, and the daemon may be gone.
                 if is_stopped(self.ranks[rank]):
                     wait_s = read_heartbeat_wait_s(self.daemons[rank // self.ranks_per_node])
-                    deferral_s = max(wait_s, deferrals_s.get(rank, 0))  # The daemon exits first.
-                deferrals_s[rank] = deferral_s
-                last_times[rank] = max(poll_time - deferral_s, last_times.get(rank, 0))
+                    deferrals_s[rank] = max(wait_s, deferrals_s[rank])
+                last_times[rank] = max(poll_time - deferrals_s[rank], last_times.get(rank, 0))
             time.sleep(0.05)
         return last_times
 

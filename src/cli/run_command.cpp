@@ -49,8 +49,9 @@ void add_tree(const TreeRequest& request, const Placement& placement, const Host
   plan.tree.job_count = plan.jobs.size();
   plan.tree.options->allows_missing_nodes =
       plan.jobs.size() > 1 || !idle_hosts.empty() || !retry_hosts.empty();
-  if (!retry_hosts.empty())
+  if (!retry_hosts.empty()) {
     plan.tree.slot_counts.resize(placement.node_hosts.size() + idle_hosts.size());
+  }
   for (const Host& host : retry_hosts) plan.tree.slot_counts.push_back(host.slot_count.value_or(1));
   if (placement.spare_hosts.empty()) return;
   plan.tree.options->spare_node_count = placement.spare_hosts.size();

@@ -27,12 +27,11 @@ std::vector<std::string_view> split_text(std::string_view text, std::string_view
   return fields;
 }
 
-// Repeats the last host, so that it has as many further entries as `count_text` says, less one.
+// Repeats the last entry, which then occurs as often as `count_text` says.
 void repeat_last_host(std::string_view count_text, std::vector<std::string>& hosts) {
   uint32_t count = 0;
-  const char* text_end = count_text.data() + count_text.size();
-  const auto [end, error] = std::from_chars(count_text.data(), text_end, count);
-  if (hosts.empty() || error != std::errc() || end != text_end || count == 0 ||
+  const auto [end, error] = std::from_chars(count_text.begin(), count_text.end(), count);
+  if (hosts.empty() || error != std::errc() || end != count_text.end() || count == 0 ||
       count > kMaxRanksPerNode) {
     throw std::invalid_argument(
         fmt::format("'{:.64}' is not the slot count of a host", count_text));

@@ -125,8 +125,9 @@ Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
   const auto copy_nodes = [&] {
     HostList copies;
     copies.reserve(node_indexes.size());
-    for (const NodeIndex node : node_indexes)
+    for (const NodeIndex node : node_indexes) {
       copies.push_back(hosts[node / request.nodes_per_host]);
+    }
     return copies;
   };
   // A copy of a large tree's hosts costs more than the placement of a small job.

@@ -358,8 +358,9 @@ class RunParser {
   void enable_ulfm() {
     JobRequest& job = request_.job;
     job.environment.insert(job.environment.begin(), "OMPI_MCA_mpi_ft_enable=1");
-    if (!has_option(job_options_, "--on-failure"))
+    if (!has_option(job_options_, "--on-failure")) {
       job.failure_policy = wire::FailurePolicy::Tolerate;
+    }
   }
 
   // As in srun, the first --export also applies to the later programs that have none.

@@ -46,9 +46,10 @@ std::vector<uint32_t> count_node_ranks(const LaunchPlan& plan, size_t node_count
 }
 
 void set_universe_size(const RunRequest& request, uint32_t slot_count, LaunchPlan& plan) {
-  for (JobPlan& job : plan.jobs)
+  for (JobPlan& job : plan.jobs) {
     job.spec.universe_size =
         request.universe_size.value_or(request.job.reserved_slot_count.value_or(slot_count));
+  }
 }
 
 // Whether the start of a regular file has the name of a spawn call: in the dynamic symbols of an

@@ -112,8 +112,9 @@ ChildAdmission::Usage ChildAdmission::measure_usage(JobId owner_id, const Owner&
     const IndexSet live_ranks = map.get_all_ranks() - jobs_.get_ended_ranks(job_id);
     add_ranks(map, live_ranks, usage.live_counts);
     add_ranks(map, map.get_all_ranks(), usage.total_counts);
-    if (job_id != owner_id && job_id != requester_id)
+    if (job_id != owner_id && job_id != requester_id) {
       add_ranks(map, live_ranks, usage.child_counts);
+    }
   }
   return usage;
 }

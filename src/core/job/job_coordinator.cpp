@@ -314,8 +314,9 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
   run.result.may_have_live_ranks |= run.phase != Phase::kPreparing;
   if (run.phase != Phase::kPreparing) wait_for_leases(run, lost_nodes - exited_nodes_);
   if (run.phase == Phase::kPreparing && run.failures.empty() && is_spawned(run.job.spec)) {
-    for (const NodeIndex node : lost_nodes.to_vector())
+    for (const NodeIndex node : lost_nodes.to_vector()) {
       run.family.rank_limits.emplace_back(node, 0);
+    }
   }
   const bool is_launching = run.phase < Phase::kRunning;
   const IndexSet new_nodes = lost_nodes - run.get_lost_nodes();  // for a new root

@@ -32,8 +32,9 @@ void ProcessRankHost::set_node_environment(NodeEnvironment environment) {
 
 void ProcessRankHost::prepare_job(const Job& job, Completion completion) {
   if (is_spawned(job.spec)) {
-    for (const auto& [job_id, other] : jobs_)
+    for (const auto& [job_id, other] : jobs_) {
       other->release_cpus_of_exited_ranks(get_owner_id(job));
+    }
   }
   const auto processes = std::make_shared<JobProcesses>(*context_, job);
   jobs_[job.id] = processes;

@@ -175,8 +175,9 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
       apply_spawn_info(context_.get_job(), parser.get_infos()[index], index, request);
     }
     for (const auto& pair : request.initial_values) {
-      if (pair->key.size() < pmi1::kKeyCapacity && pair->value.size() < pmi1::kValueCapacity)
+      if (pair->key.size() < pmi1::kKeyCapacity && pair->value.size() < pmi1::kValueCapacity) {
         continue;
+      }
       request.error = "a preput pair exceeds keylen_max or vallen_max";
     }
     context_.spawn_job(std::move(request),

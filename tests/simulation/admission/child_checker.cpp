@@ -23,8 +23,9 @@ void ChildChecker::check_node_load(NodeIndex node, uint32_t node_rank) const {
       report_violation("children: two ranks on node {} have the node rank {}", node, node_rank);
     }
   }
-  if (rank_count >= checker_.slot_count)
+  if (rank_count >= checker_.slot_count) {
     report_violation("children: node {} has no free slot", node);
+  }
 }
 
 ChildChecker::RankScript ChildChecker::on_rank_started(const Job& job, Rank rank,
@@ -52,9 +53,9 @@ ChildChecker::RankScript ChildChecker::on_rank_started(const Job& job, Rank rank
                        job.id);
     }
   }
-  return {.output_count = static_cast<uint32_t>(random_.draw_integer(12)),
+  return {.output_count = random_.draw_integer(12),
           .spawn_count = depth < kMaxDepth && random_.draw_boolean(depth == 0 ? 80 : 25)
-                             ? 1 + static_cast<uint32_t>(random_.draw_integer(depth == 0 ? 5 : 2))
+                             ? 1 + random_.draw_integer(depth == 0 ? 5 : 2)
                              : 0,
           .step_interval = 1ms + context_.network.draw_duration(300ms),
           .is_failing = random_.draw_boolean(3)};
@@ -92,8 +93,9 @@ void ChildChecker::on_spawn_result(const wire::SpawnRequestT& message,
   }
   if (!request.child_id) return;
   for (const auto& [rank, state] : runs_.at(*request.child_id).ranks) {
-    if (state.is_running())
+    if (state.is_running()) {
       report_violation("P1: request {} fails, and its rank {} runs", index, rank);
+    }
   }
 }
 
@@ -117,8 +119,9 @@ void ChildChecker::check_result(const JobScript& script, const wire::JobFinished
   const IndexSet& failed_nodes = checker_.get_failed_nodes();
   JobId last_run_id = 0;
   for (const auto& [run_id, run] : runs_) {
-    if (get_job_id(run.owner_run_id) == script.id)
+    if (get_job_id(run.owner_run_id) == script.id) {
       last_run_id = std::max(last_run_id, run.owner_run_id);
+    }
   }
   bool has_failed_rank = false;
   bool has_failed_node = false;

@@ -24,7 +24,7 @@ class ChildChecker {
   RankScript on_rank_started(const Job& job, Rank rank, uint32_t node_rank,
                              std::function<bool()> is_running);
   wire::SpawnRequestT make_request(const Job& job, Rank rank);
-  void on_spawn_result(const wire::SpawnRequestT& request, const wire::SpawnResultT& result);
+  void on_spawn_result(const wire::SpawnRequestT& message, const wire::SpawnResultT& result);
   // As in MPI_Init, a child's ranks wait until the requesting rank knows of them.
   bool is_connected(const Job& job) const;
   void on_output_written(JobId run_id, Rank rank) { ++get_rank(run_id, rank).written_count; }

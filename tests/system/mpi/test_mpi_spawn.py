@@ -27,11 +27,13 @@ def test_spawn_multiple_connects_all_ranks(mpi, program):
     assert mpi.list_files() == []
 
 
+@pytest.mark.release_only
 def test_child_spawns_grandchildren(mpi, program):
     result = mpi.run_job(*TWO_NODES, "-n", 1, program, "nested", 2)
     assert result.assert_success().get_sorted_lines() == ["child sum=6", "child sum=6", "sum=3"]
 
 
+@pytest.mark.release_only
 def test_failed_spawn_returns_an_error_on_all_ranks(mpi, program):
     result = mpi.run_job(*TWO_NODES, "-n", 2, program, "refused", 5)
     assert result.assert_success().stdout == 2 * "sums=-1,-1,1\n"
@@ -53,6 +55,7 @@ def test_node_loss_while_ranks_start_fails_only_that_spawn(mpi, program, tmp_pat
     assert "cannot spawn: lost localhost (node 2) with rank 2 during the launch" in result.stderr
 
 
+@pytest.mark.release_only
 def test_death_of_the_only_child_before_the_connection_ends_a_tolerant_parent(mpi, program):
     result = mpi.run_job("--on-failure=tolerate", "-n", 1, program, "crash", 1)
     assert result.exit_status != 0  # Open MPI returns an error, and the default handler aborts
@@ -60,6 +63,7 @@ def test_death_of_the_only_child_before_the_connection_ends_a_tolerant_parent(mp
     assert "signal 9" in result.stderr
 
 
+@pytest.mark.release_only
 @pytest.mark.parametrize("policy", ["auto", "tolerate"])
 def test_node_loss_before_the_connection_ends_both_jobs(mpi, program, policy):
     options = ("--local-nodes=2", "--ppn=2", f"--on-failure={policy}")

@@ -23,7 +23,7 @@ What still grows:
 
 - **The node table** has 10 bytes per node, and 38 with one node per machine. It is 40 MB of that payload, so the goal of 40 MB with headers is missed. Eight of the ten bytes are
   the random incarnation. Deriving it from the slot would give two daemons of one slot the same identity, in callbacks, links and exit reports. That saves a daemon about 0.2 ms
-  at 16,000 nodes, and was not tried.
+  at 16,000 nodes, and was not tried then. It now has 4 bytes per node ([spawn-shortcut.md](spawn-shortcut.md)).
 - **The holder ring's list of gateways**, 4 bytes each. The case later caught two further lists of 8 bytes per group, at 507 KB of heap; the routes now keep runs.
 - **`block_ranges`**, unless the table exceeds every store, as it does at a million ranks on the test machines. Sorting them was a fifth of the simulator's time at 16,000 nodes.
 - **Irregular host names**, and `SLURM_STEP_NODELIST`, for which a daemon expands the list once.
@@ -85,5 +85,5 @@ I had guessed that a stream's early links delay the prepare vote, as they did on
 What stands in the way:
 
 - **The preparation** takes 0.3 s without those links too, on machines that are mostly idle. With one daemon per VM it took 0.19 and 0.45 s. The likely cause, not traced, is the first contact
-  on each link of the control tree, which can open only after the commit. Preparing and starting the first job along the spawn tree would avoid that.
+  on each link of the control tree, which can open only after the commit. Preparing and starting the first job along the spawn tree [avoids that](spawn-shortcut.md).
 - **The ranks' start** takes 0.4 s on the median VM, 69% of it in the ranks' own processes and 17% in daemons. The slowest tenth takes 0.8 s, and its host withholds 30% of its time.

@@ -282,6 +282,21 @@ TEST_F(StreamTest, StreamsOverSeveralSetsReserveEachBlockOnce) {
   }
 }
 
+TEST_F(StreamTest, EnteredNodesPreallocateTheirCopiesAndGetsWhileOthersAreLate) {
+  start_cluster(1);
+  for (const Rank rank : all_ranks_.to_vector()) put_value(rank, kNodeBytes);
+  for (Rank rank = 1; rank < kNodeCount; ++rank) {
+    cluster_->enter_fence(rank, all_ranks_, [](Status, const IndexSet&) {});
+  }
+  cluster_->run_for(10ms);
+  EXPECT_EQ(cluster_->get_preallocation_end_offset(1), 0U) << "a short fence has no idle time";
+  cluster_->run_for(100ms);
+  const size_t copies_end_offset =
+      JobStore::get_fixed_bytes(kNodeCount) + kHolderCount * kNodeBytes;
+  EXPECT_GT(cluster_->get_preallocation_end_offset(1), copies_end_offset);
+  EXPECT_LT(cluster_->get_preallocation_end_offset(1), copies_end_offset + kSegmentExtentSize);
+}
+
 TEST_F(StreamTest, FetchesValuesOfEverySizeAndAbsentKeys) {
   start_cluster(8);
   for (Rank rank = 0; const size_t size : {0, 1, 2048, 20'000, 65'536, 1 << 20}) {

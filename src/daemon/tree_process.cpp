@@ -42,7 +42,7 @@ void TreeProcess::join_tree(const std::shared_ptr<const NodeTable>& table, NodeI
                             MembershipCallbacks callbacks,
                             std::optional<wire::CandidacyT> candidacy) {
   // A root that outruns thousands of local nodes would suspect them.
-  if (self != kRootNode && table->count_machine_nodes(self) < table->get_node_count()) {
+  if (self != kRootNode && !table->are_all_nodes_on_machine_of(self)) {
     os::limit_session_share(table->count_machine_nodes(self));
   }
   net::Network& network = bootstrap->get_network();

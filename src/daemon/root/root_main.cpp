@@ -600,6 +600,10 @@ class RootProcess {
 int run_successor_root() {
   std::signal(SIGPIPE, SIG_IGN);
   os::tolerate_scheduler_signals();
+  // In its host's session, and so its autogroup, this process would use up the CPU share of that
+  // daemon's heartbeats. The leader of a process group cannot start a session.
+  ::setpgid(0, ::getpgid(::getppid()));
+  ::setsid();
   os::raise_descriptor_limit();
   try {
     const auto frame = decode_frame(Bytes::copy_from(as_byte_span(os::read_to_end(STDIN_FILENO))));

@@ -125,6 +125,15 @@ def test_full_queue_refuses_a_job_until_it_has_room(banyan, tmp_path):
     assert not (tmp_path / "ran").exists()
 
 
+def test_successor_root_does_not_use_the_cpu_share_of_its_host(tree):
+    """Autogroups divide the CPUs among sessions."""
+    first_root = tree.find_root()
+    first_root.kill()
+    wait_until(lambda: tree.find_root() != first_root, "a successor runs")
+    successor = tree.find_root()
+    assert os.getsid(successor.pid) != os.getsid(successor.ppid())
+
+
 def test_job_that_can_never_fit_is_refused(tree):
     tree.run_command("run", "-n", 9, "true").assert_failure(2, "8 slot")
     tree.run_command("run", "--ppn", 3, "true").assert_failure(125, "do not fit", "2 slot")

@@ -13,8 +13,9 @@ namespace banyan {
 namespace {
 
 // MPI_Comm_disconnect returns to a parent before its children have exited. So a request that needs
-// the slots of earlier children waits this long for them.
-constexpr std::chrono::seconds kChildExitTimeout{5};
+// the slots of earlier children waits this long for them. So does one for the slots of ranks that
+// may have died: a survivor sees a peer's connection close before the root has the report.
+constexpr std::chrono::seconds kRankExitTimeout{5};
 // A rank's exit is reported without its job's end.
 constexpr std::chrono::milliseconds kRetryInterval{50};
 
@@ -82,7 +83,7 @@ ChildAdmission::ChildAdmission(ControlTree& tree, const JobTable& job_table, Job
   tree.reporter.get_dispatcher().add_handler<wire::SpawnRequestT>(
       [this](NodeIndex origin, const wire::SpawnRequestT& request) {
         const TimePoint now = mesh_.get_scheduler().get_time();
-        Request entry{origin, request, now + kChildExitTimeout};
+        Request entry{origin, request, now + kRankExitTimeout};
         if (is_admitting_ && handle_request(entry)) return;
         requests_.push_back(std::move(entry));
         retry_timer_.start_unless_pending(kRetryInterval, [this] { handle_requests(); });
@@ -268,6 +269,7 @@ bool ChildAdmission::handle_request(const Request& request) {
   }
   if (mesh_.get_scheduler().get_time() < request.deadline) {
     for (const auto& [node, count] : usage.child_counts) usage.live_counts[node] -= count;
+    if (continues_after_deaths(parent.spec)) usage.live_counts = {{request.origin, 1}};
     if (place_child_ranks(demands, list_free_slots(owner_id, owner, usage, message))) return false;
   }
   refuse_request(parent, request, describe_shortage(demands, slots, parent, message));

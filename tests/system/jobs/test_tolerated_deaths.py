@@ -1,9 +1,12 @@
 """--on-failure tolerate: a job succeeds if its survivors do."""
 
 import json
+import shlex
+import sys
 
 import pytest
 from harness import BUILD_DIRECTORY, ResidentTree, wait_until
+from harness.mpi import SOURCE_DIRECTORY
 
 END_AFTER_INIT = BUILD_DIRECTORY / "tests" / "programs" / "end_after_init"
 TOLERATE = ["--on-failure", "tolerate"]
@@ -105,3 +108,17 @@ def test_success_outlasts_the_root_and_the_tree(banyan, tmp_path):
     results += [tree.run_command("wait", job_id), tree.run_command("log")]
     for result in results:
         assert "continued without rank 1" in result.assert_success().stderr + result.stdout
+
+
+def test_spawn_that_precedes_the_report_of_a_death_gets_that_slot(banyan, tmp_path):
+    """Rank 0 stands for a survivor that has seen its peer's connection close."""
+    spawn_command = shlex.join([sys.executable, "-S", str(SOURCE_DIRECTORY / "pmi1_spawn.py")])
+    result = banyan.run_job(
+        *("--local-nodes", 2, "--ppn", 1, *TOLERATE),
+        *make_script(
+            f"{WAIT_FOR_TRIGGER}; sleep 0.5; kill -9 $$",
+            f"touch trigger; {spawn_command} 1 'echo replacement'",
+        ),
+        cwd=tmp_path,
+    )
+    assert result.assert_success().get_sorted_lines() == ["ready", "replacement"]

@@ -38,6 +38,13 @@ std::optional<InterfaceAddress> find_named_interface(
   return std::nullopt;
 }
 
+// Of the IPv4 addresses.
+bool has_only_loopback(const std::vector<InterfaceAddress>& local_addresses) {
+  return std::ranges::all_of(local_addresses, [](const InterfaceAddress& local) {
+    return local.address.is_loopback() || local.address.is_v6();
+  });
+}
+
 // OpenSSL initializes on `context` while the caller opens sockets and starts processes.
 std::shared_ptr<TlsContext> create_tls_context(asio::io_context& context,
                                                const NetworkOptions& options) {
@@ -95,6 +102,11 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
         service == Service::kMembership ? monitor_context : main_context,
         std::move(sockets.at(static_cast<size_t>(service)))));
   }
+  try {
+    state_->is_loopback_only = has_only_loopback(list_interface_addresses());
+  } catch (const std::system_error&) {
+    return;  // these links need no interface, and so work where netlink sockets are denied
+  }
 }
 
 Network::Network(asio::io_context& main_context, asio::io_context& monitor_context,
@@ -137,11 +149,7 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
   const uint16_t port = state_->listener->bind_port(get_bind_addresses(addresses, options),
                                                     options.first_port, options.last_port);
   state_->endpoint = make_endpoint(addresses, port);
-  state_->is_loopback_only =
-      addresses.front().is_loopback() &&
-      std::ranges::all_of(local_addresses, [](const InterfaceAddress& local) {
-        return local.address.is_loopback() || local.address.is_v6();
-      });
+  state_->is_loopback_only = addresses.front().is_loopback() && has_only_loopback(local_addresses);
   state_->listener->start_accepting();
 }
 

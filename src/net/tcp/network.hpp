@@ -67,8 +67,8 @@ class Network {
   ~Network();
 
   const Endpoint& get_endpoint() const;
-  // Whether the endpoint is a loopback address, and the machine had no other IPv4 address when
-  // the port was opened.
+  // Whether the endpoint is a loopback address or empty, and the machine had no other IPv4 address
+  // when the port was opened.
   bool is_loopback_only() const;
   // The address of the host of `endpoint` that a link would try first. Loopback with PairSockets.
   asio::ip::address select_address(const Endpoint& endpoint) const;

@@ -224,6 +224,8 @@ void JobCoordinator::detach_child(const Run& run, const wire::JobFinishedT& resu
   if (is_spawned(run.job.spec)) {
     if (!run.result.has_started) answer_finished_child(run, *parent, result);
     record_child_result(run, *parent, result);
+  } else {
+    parent->result.child_cpu_time_us += result.cpu_time_us + result.child_cpu_time_us;
   }
   parent->result.may_have_live_ranks |= result.may_have_live_ranks;
   parent->family.child_ids.erase(run.job.id);

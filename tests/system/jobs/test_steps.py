@@ -52,12 +52,15 @@ def test_steps_in_sequence_have_their_own_streams_and_status(start_job, tmp_path
         banyan run -n 1 sh -c 'echo "${BANYAN_RESERVATION:-unset}"'
         echo $BANYAN_RESERVATION >path
     """
-    result = start_job("--reserve", 4, "--log", "log", *make_script(script)).wait_for_exit()
+    result = start_job(
+        "--reserve", 4, "--log", "log", "--report", "report", *make_script(script)
+    ).wait_for_exit()
     assert (result.assert_success().stdout, result.stderr) == ("status 7\nunset\n", "")
     assert (tmp_path / "first").read_text() == "0/4 0\n1/4 0\n2/4 1\n3/4 1\n"
     assert (tmp_path / "second").read_text() == "input\n"
     assert (tmp_path / "errors").read_text() == "error\nerror\n"
     assert "exited with status 7" in (tmp_path / "message").read_text()
+    assert json.loads((tmp_path / "report").read_text())["child_cpu_time_s"] > 0
     path = (tmp_path / "path").read_text().strip()
     wait_until(lambda: not os.path.exists(path), "the reservation file is removed", TIMEOUT_S)
 

@@ -16,6 +16,8 @@ logins overlap; NODES may be `local` for one node without ssh. The workloads:
     true     /bin/true
     mpi      MPI_Init and MPI_Finalize with each launcher's own MPI library; banyan-mpich4,
              banyan-mpich5, banyan-openmpi4 and banyan-openmpi5 are compared with that launcher
+    spawn    likewise, but one rank spawns all others; the time runs from its MPI_Comm_spawn to
+             the result of a reduction over them
     program  the command of --program or --launcher-program
 
 Other times cover the whole command; `wireup` ends when the last rank has verified its values.
@@ -54,6 +56,7 @@ MPI_LIBRARIES = {
     "openmpi4": ("orte", "mpicc.openmpi"),
     "openmpi5": ("prrte", "mpicc"),
 }
+MPI_WORKLOADS = ("mpi", "spawn")
 
 
 @dataclasses.dataclass
@@ -138,8 +141,8 @@ def define_launchers(arguments: argparse.Namespace) -> dict[str, Launcher]:
 
 
 @functools.cache
-def compile_mpi_workload(compiler: Path, program: Path) -> Path:
-    source = Path(__file__).parent / "peers/mpi_startup.c"
+def compile_mpi_workload(compiler: Path, source_name: str, program: Path) -> Path:
+    source = Path(__file__).parent / "peers" / source_name
     subprocess.run(
         [compiler, source, f"-Wl,-rpath,{compiler.parents[1] / 'lib'}", "-o", program],
         env={**os.environ, "MPICH_CC": "cc", "OMPI_CC": "cc"},
@@ -148,10 +151,17 @@ def compile_mpi_workload(compiler: Path, program: Path) -> Path:
     return program
 
 
-def build_mpi_command(library: str, arguments: argparse.Namespace) -> list[str]:
+def build_mpi_command(library: str, job: Job, arguments: argparse.Namespace) -> list[str]:
     prefix = getattr(arguments, library, Path("/usr"))
     compiler = prefix / "bin" / MPI_LIBRARIES[library][1]
-    return [str(compile_mpi_workload(compiler, arguments.build / f"peers/workload-{library}"))]
+    if job.workload == "spawn":
+        program = arguments.build / f"peers/spawn-{library}"
+        return [
+            str(compile_mpi_workload(compiler, "mpi_spawn.c", program)),
+            str(job.rank_count - 1),
+        ]
+    program = arguments.build / f"peers/workload-{library}"
+    return [str(compile_mpi_workload(compiler, "mpi_startup.c", program))]
 
 
 def get_workload_path(launcher: Launcher, arguments: argparse.Namespace) -> Path:
@@ -159,7 +169,7 @@ def get_workload_path(launcher: Launcher, arguments: argparse.Namespace) -> Path
 
 
 def parse_job(text: str) -> Job:
-    workloads = "sparse|all|barriers|true|mpi|program"
+    workloads = "sparse|all|barriers|true|mpi|spawn|program"
     match = re.fullmatch(rf"(local|[1-9]\d*)x([1-9]\d*)(?::({workloads}))?", text)
     if match is None:
         raise argparse.ArgumentTypeError(f"expected NODESxPPN[:WORKLOAD], not {text!r}")
@@ -243,11 +253,14 @@ def build_command(
     elif not job.uses_ssh:
         command += ["--host", f"localhost:{job.ranks_per_node}"]
     command += shlex.split(dict(arguments.launcher_options).get(name, ""))
-    command += ["-n", str(job.rank_count)]
+    if job.workload == "spawn" and launcher.mpi_library in ("openmpi4", "openmpi5"):
+        # Open MPI connects jobs only through TCP, and ignores loopback by default.
+        command += ["-x", "OMPI_MCA_btl_tcp_if_include=lo"]
+    command += ["-n", str(1 if job.workload == "spawn" else job.rank_count)]
     if job.workload == "true":
         return [*command, "/bin/true"]
-    if job.workload == "mpi" and launcher.mpi_library is not None:
-        return command + build_mpi_command(launcher.mpi_library, arguments)
+    if job.workload in MPI_WORKLOADS and launcher.mpi_library is not None:
+        return command + build_mpi_command(launcher.mpi_library, job, arguments)
     if job.workload == "program":
         return command + shlex.split(dict(arguments.launcher_program).get(name, arguments.program))
     workload_path = get_workload_path(launcher, arguments)
@@ -292,7 +305,7 @@ def run_job(
             text=True,
         )
     result = run_isolated.Result(**json.loads(output))
-    is_verified = job.workload in ("sparse", "all", "barriers", "mpi")
+    is_verified = job.workload in ("sparse", "all", "barriers", *MPI_WORKLOADS)
     expected_line = f"verified {job.rank_count} ranks" if is_verified else ""
     if result.error is None and expected_line not in result.output:
         result.error = f"the output lacks {expected_line!r}"
@@ -303,9 +316,10 @@ def run_job(
 
 
 def get_time_s(job: Job, run: run_isolated.Result) -> float:
-    if job.workload != "barriers":
+    label = {"barriers": "barrier_ms ", "spawn": "spawn_ms "}.get(job.workload)
+    if label is None:
         return run.wall_time_s
-    return float(run.output.partition("barrier_ms ")[2].split()[0]) / 1000
+    return float(run.output.partition(label)[2].split()[0]) / 1000
 
 
 def compute_median(times_s: Iterable[float | None]) -> float | None:
@@ -341,7 +355,7 @@ def compare_launchers(
 
 def group_launchers(job: Job, launchers: dict[str, Launcher]) -> list[dict[str, Launcher]]:
     """Returns the sets of launchers whose times for `job` are comparable."""
-    if job.workload != "mpi":
+    if job.workload not in MPI_WORKLOADS:
         mpi_only_names = {f"banyan-{library}" for library in MPI_LIBRARIES}
         return [{name: launchers[name] for name in launchers if name not in mpi_only_names}]
     return [

@@ -149,6 +149,13 @@ def test_ulfm(run_recipe, tmp_path):
     assert "continued without rank 1" in result.stderr
 
 
+def test_ulfm_with_respawn(run_recipe, tmp_path):
+    compile_example("respawn", tmp_path, "openmpi5")
+    result = run_recipe("Replacing a dead rank with ULFM").assert_success()
+    assert result.stdout == "step 0: 4 ranks add up to 6\nstep 2: 4 ranks add up to 6\n"
+    assert "continued without rank 1" in result.stderr
+
+
 def test_jax(run_recipe):
     result = run_recipe("JAX", JAX_PLATFORMS="cpu")
     assert "the ranks add up to 3" in result.assert_success().stdout.splitlines()

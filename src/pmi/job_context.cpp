@@ -21,6 +21,8 @@ constexpr std::chrono::milliseconds kAbortReportDelay{250};
 }  // namespace
 
 std::string describe_remote_ranks(JobId job_id, const IndexSet& ranks) {
+  // A wildcard for a job whose size nobody knows any longer.
+  if (ranks.size() > kMaxNodeCount * kMaxRanksPerNode) return fmt::format("job {}", job_id);
   return fmt::format("rank{} {} of job {}", ranks.size() == 1 ? "" : "s", ranks.to_short_string(),
                      job_id);
 }

@@ -256,6 +256,7 @@ void GroupFences::advance_round(const VoteKey& key) {
   if (position.parent && round->step == Step::kEntering) {
     round->step = Step::kAwaitingParent;
     std::vector<const GroupValue*> values;
+    values.reserve(round->subtree_values.size());
     for (const GroupValue& value : round->subtree_values) values.push_back(&value);
     send_values(key, *round, *position.parent, /*is_from_parent=*/false, values);
   }

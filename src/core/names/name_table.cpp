@@ -17,7 +17,7 @@ size_t get_size_bytes(const wire::PublishedNameT& name) {
 size_t get_size_bytes(const wire::NameRequestT& request) {
   size_t size_bytes = 0;
   for (const auto& name : request.names) size_bytes += get_size_bytes(*name);
-  for (const std::string& key : request.keys) size_bytes += sizeof(key) + key.size();
+  for (const std::string& key : request.keys) size_bytes += sizeof(std::string) + key.size();
   return size_bytes;
 }
 
@@ -73,7 +73,7 @@ void NameTable::restore_names() {
       names[name->index] = *name;
     } else if (auto request = unpack_header<wire::NameRequestT>(record.frame)) {
       last_index_ = std::max(last_index_, request->index);
-      add_waiter(std::move(*request), tree_.records.get_age(key));
+      add_waiter(*request, tree_.records.get_age(key));
     } else if (const auto handled = unpack_header<wire::HandledNameRequestT>(record.frame)) {
       handled_request_ids_[handled->node] = handled->request_id;
     }
@@ -107,7 +107,7 @@ void NameTable::handle_request(NodeIndex origin, wire::NameRequestT request) {
     } else {
       request.index = ++last_index_;
       tree_.records.set_record(get_record_key(request.index), make_frame(request));
-      add_waiter(std::move(request), Duration::zero());
+      add_waiter(request, Duration::zero());
     }
   }
   retry_waiters();
@@ -243,11 +243,10 @@ void NameTable::send_response(const wire::NameRequestT& request, NameStatus stat
   }
 }
 
-void NameTable::add_waiter(wire::NameRequestT request, Duration age) {
+void NameTable::add_waiter(const wire::NameRequestT& request, Duration age) {
   const uint64_t index = request.index;
   size_bytes_ += get_size_bytes(request);
-  Waiter& waiter =
-      waiters_.try_emplace(index, tree_.mesh.get_scheduler(), std::move(request)).first->second;
+  Waiter& waiter = waiters_.try_emplace(index, tree_.mesh.get_scheduler(), request).first->second;
   if (waiter.request.timeout_s == 0) return;
   const Duration timeout = std::chrono::seconds(waiter.request.timeout_s);
   waiter.timer.start(std::max(timeout - age, Duration::zero()), [this, index] {

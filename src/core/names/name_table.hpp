@@ -51,7 +51,7 @@ class NameTable : private JobObserver {
   void send_response(const wire::NameRequestT& request, wire::NameStatus status,
                      std::vector<std::unique_ptr<wire::PublishedNameT>> names = {});
 
-  void add_waiter(wire::NameRequestT request, Duration age);
+  void add_waiter(const wire::NameRequestT& request, Duration age);
   wire::NameRequestT take_waiter(uint64_t index);
   void retry_waiters();
   // Evicts first-read names of ended ranks if that is necessary.

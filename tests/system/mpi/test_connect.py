@@ -101,6 +101,18 @@ def test_death_ends_a_connected_job(start_job):
     client.wait_for_exit(TIMEOUT_S)
 
 
+@with_each_client
+def test_loss_of_the_servers_node_during_a_connection_ends_the_client(start_job):
+    server = start_server(start_job, ["-n", 2], 1)
+    client = start_job(["-n", 2], "client", "late")
+    client.wait_for_output("late", timeout_s=TIMEOUT_S)
+    server.find_daemon(0).kill()
+    server.wait_for_exit(TIMEOUT_S).assert_failure(125, "lost")
+    result = client.wait_for_exit(TIMEOUT_S)
+    assert result.exit_status != 0
+    assert "which already ended" in result.stderr or "aborted the job" in result.stderr
+
+
 @with_open_mpi_5
 def test_death_after_a_disconnection_ends_no_other_job(start_job):
     server = start_server(start_job, ["-n", 2], 2)

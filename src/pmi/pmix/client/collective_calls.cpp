@@ -48,8 +48,9 @@ Operation make_fence(Session& session, ServiceClient::Operation operation, const
 std::vector<pmix_proc_t> list_processes(const NamedMembers& members) {
   std::vector<pmix_proc_t> processes;
   for (const auto& [job_name, ranks] : members) {
-    for (const Rank rank : ranks.to_vector())
+    for (const Rank rank : ranks.to_vector()) {
       processes.push_back(make_process_name(job_name, rank));
+    }
   }
   return processes;
 }

@@ -84,8 +84,9 @@ void ServiceClient::resolve_members(const Program& caller, ProcessSpan processes
                                 IndexSet::from_ranges(std::move(job_ranges))](const JobKeys* keys) {
       // Without a description the job has ended, and the daemon fails a fence with it.
       IndexSet& members = resolution->members[job_name] = ranks;
-      if (keys != nullptr && ranks == IndexSet(kAllRanks))
+      if (keys != nullptr && ranks == IndexSet(kAllRanks)) {
         members = keys->get_map().get_all_ranks();
+      }
       resolution->is_valid &= keys == nullptr || keys->get_map().get_all_ranks().contains(members);
       if (--resolution->pending_count != 0) return;
       resolution->completion(resolution->is_valid ? std::optional(resolution->members)
@@ -122,11 +123,11 @@ void ServiceClient::request_remote_data(const std::string& job_name, const Get& 
       .job_id = parse_job_id(job_name).value_or(0),
       .owner = get.owner,
       .key = get.key,
+      .context_id = get.context_id,
       .timeout_s = get.timeout_s,
       .is_immediate = get.is_immediate,
       .needs_latest_data = get.needs_latest_data,
       .extent = get.key.empty() ? wire::pmi::GetExtent::OwnerData : get.extent};
-  if (get.context_id) request.context_id = *get.context_id;
   send_request(std::move(request), {},
                [owner = get.owner, completion](const Response* response, const Bytes& payload) {
                  completion({.status = get_status(response, PMIX_ERROR),

@@ -23,9 +23,11 @@ std::vector<Process> list_processes(const GroupMembers& members) {
   return processes;
 }
 
+// A few values are so large that the others need several frames.
 std::string make_value(Process owner, size_t fence_index) {
+  const size_t padding_size = fence_index == 1 && owner.second % 8 == 1 ? 100 << 10 : 0;
   return std::to_string(owner.first) + '.' + std::to_string(owner.second) + '.' +
-         std::to_string(fence_index);
+         std::to_string(fence_index) + std::string(padding_size, 'x');
 }
 
 // Each member passes kFenceCount fences in turn, and checks each success when it sees it.
@@ -148,9 +150,9 @@ class GroupFenceTest : public testing::TestWithParam<uint64_t> {
 TEST_P(GroupFenceTest, SucceedsUnderPausesAndNewRoots) {
   const auto inject_faults = [this] {
     cluster.pause_node(random() % kNodeCount, draw_delay(3s));
-    cluster.replace_root();
+    cluster.fail_over_root();
     cluster.run_for(draw_delay(100ms));
-    cluster.replace_root();
+    cluster.fail_over_root();
   };
   EXPECT_EQ(run_fences(inject_faults), kFenceCount);
 }
@@ -184,7 +186,7 @@ TEST_P(GroupFenceTest, SurvivorsAgreeAfterTheEndOfAJobAndANewRoot) {
       cluster.end_rank(3, rank, {.signal_number = 9});
     }
     cluster.run_for(draw_delay(30ms));
-    cluster.replace_root();
+    cluster.fail_over_root();
   });
   // Job 2 had watched job 3 if it has passed a fence with it.
   if (outcomes[{2, 0}].front().status != Status::kOk) return;
@@ -194,17 +196,17 @@ TEST_P(GroupFenceTest, SurvivorsAgreeAfterTheEndOfAJobAndANewRoot) {
 
 TEST_P(GroupFenceTest, SurvivorsAgreeAfterTheLossOfANodeAndOfTheRoot) {
   run_fences([this] {
-    if (GetParam() % 4 < 2) cluster.replace_root();
+    if (GetParam() % 4 < 2) cluster.fail_over_root();
     lose_node(get_node(draw_member()).mesh.get_self());
     cluster.run_for(draw_delay(20ms));
-    if (GetParam() % 4 == 2) cluster.replace_root();
+    if (GetParam() % 4 == 2) cluster.fail_over_root();
   });
 }
 
 TEST_P(GroupFenceTest, NothingRemainsOfFinishedJobs) {
   run_fences([this] { kill_rank(draw_member()); });
-  for (const Process& process : list_processes(
-           {{1, IndexSet({0, 24})}, {2, IndexSet({0, 10})}, {3, IndexSet({0, 2})}})) {
+  for (const Process& process :
+       list_processes({{1, IndexSet({0, 24})}, {2, IndexSet({0, 10})}, {3, IndexSet({0, 2})}})) {
     cluster.end_rank(process.first, process.second);
   }
   cluster.run_for(30s);
@@ -236,7 +238,8 @@ TEST(GroupFenceLimitTest, ValuesOfOtherJobsCountTowardsTheStoreLimit) {
   cluster.run_for(1s);
   cluster.end_rank(1, 0);
   cluster.run_for(1s);
-  EXPECT_EQ(statuses, (std::map<JobId, Status>{{1, Status::kLimitExceeded}, {2, Status::kRanksLost}}));
+  EXPECT_EQ(statuses,
+            (std::map<JobId, Status>{{1, Status::kLimitExceeded}, {2, Status::kRanksLost}}));
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ class NameTableTest : public testing::TestWithParam<uint64_t> {
         });
     // With most seeds the root is replaced, at another step of the request.
     cluster.run_for(GetParam() * 1ms);
-    if (GetParam() != 0) cluster.replace_root();
+    if (GetParam() != 0) cluster.fail_over_root();
     cluster.run_for(1s);
     return result;
   }

@@ -48,9 +48,9 @@ class TreeCluster : public SimulatedMeshCluster {
     });
   }
 
-  void replace_root() {
-    add_root(SimulatedMeshCluster::replace_root()).recover_state([] {}, [] {});
-publish_successor();
+  void fail_over_root() {
+    add_root(replace_root()).recover_state([] {}, [] {});
+    publish_successor();
   }
 
  private:

@@ -103,6 +103,7 @@ struct Scenario {
   std::map<SlotIndex, test::SpawnBehavior> faulty_spawns;
   bool is_streamed = false;        // the job has a backup
   bool has_default_fence = false;  // else a streamed job has --fence-data stream
+  bool tolerates_deaths = false;   // else the job has --on-failure continue
   size_t store_limit_bytes = 0;    // as in JobSpec
   size_t backup_limit_bytes = size_t{4} << 30;
   std::optional<test::CostModel> costs;

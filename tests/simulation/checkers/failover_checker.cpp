@@ -1,6 +1,7 @@
 #include <deque>
 
 #include "core/heartbeat/timing.hpp"
+#include "core/job/result_message.hpp"
 #include "simulation/checkers/checkers.hpp"
 
 namespace banyan::simulation {
@@ -44,8 +45,10 @@ class FailoverChecker final : public Observer {
     if (!truth_.has_job_started) return;
     for (const auto& [node, ranks] : first_dead_ranks_) {
       if (!truth_.must_survive(node)) continue;
-      if (result.exit_status == 0 || !is_first_cause(result.reason, ranks) ||
-          !IndexSet::from_wire(result.dead_ranks).contains(ranks - finished_ranks_)) {
+      const bool has_cause = context_.scenario.tolerates_deaths
+                                 ? !describe_attempt(result).empty()
+                                 : result.exit_status != 0 && is_first_cause(result.reason, ranks);
+      if (!has_cause || !IndexSet::from_wire(result.dead_ranks).contains(ranks - finished_ranks_)) {
         report_violation("P4: ranks {} died first, but the job's result is {} {}",
                          ranks.to_string(), result.exit_status, result.reason);
       }

@@ -38,11 +38,19 @@ class LaunchChecker final : public Observer {
     for (const Failure& failure : truth_.failures) {
       if (!failure.is_death) incomplete_ranks = incomplete_ranks - failure.ranks;
     }
-    if (result.exit_status == 0 && !incomplete_ranks.empty()) {
+    const bool tolerates_deaths = context_.scenario.tolerates_deaths;
+    const IndexSet tolerated_ranks =
+        tolerates_deaths ? IndexSet::from_wire(result.dead_ranks) : IndexSet();
+    if (result.exit_status == 0 && (!tolerated_ranks.contains(incomplete_ranks) ||
+                                    tolerated_ranks.contains(get_all_ranks()))) {
       report_violation("P1: exit status 0, but ranks {} did not exit normally",
                        incomplete_ranks.to_string());
     }
     if (!truth_.must_job_continue()) return;
+    if (tolerates_deaths && truth_.has_job_started && result.exit_status != 0 &&
+        !truth_.faulty_ranks.contains(get_all_ranks())) {
+      report_violation("P1: ranks have survived, but the job has failed: {}", result.reason);
+    }
     if (!truth_.faulty_ranks.contains(incomplete_ranks) ||
         (result.exit_status != 0 && truth_.faulty_ranks.empty())) {
       report_violation("P1: no fault explains the job's result: {}", result.reason);

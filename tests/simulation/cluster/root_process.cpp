@@ -39,6 +39,7 @@ wire::JobSpecT make_job_spec(const Context& job) {
   spec.is_detached = scenario.is_resident;
   spec.failure_policy =
       scenario.aborts_on_failure ? wire::FailurePolicy::Abort : wire::FailurePolicy::Continue;
+  if (scenario.tolerates_deaths) spec.failure_policy = wire::FailurePolicy::Tolerate;
   return spec;
 }
 

@@ -128,6 +128,12 @@ std::map<std::string, Case> make_cases() {
   }
   cases.merge(make_detection_cases());
   cases.merge(make_mass_failure_cases());
+  for (const std::string name : {"random", "resident-random"}) {
+    cases[name + "+tolerate"] = [add_faults = cases.at(name)](Builder& builder) {
+      add_faults(builder);
+      builder.scenario.tolerates_deaths = true;
+    };
+  }
   return cases;
 }
 

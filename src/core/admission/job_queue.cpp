@@ -392,9 +392,8 @@ void JobQueue::report_waiting_jobs(SubmissionId submission_id) {
   if (jobs.empty()) return;
   const Job& first = *jobs.front();
   const auto dependencies = pending_dependencies_.find(submission_id);
-  const char* resource = first.refusal_time         ? "dead nodes to be replaced"
-                         : first.needs_drained_node ? "drained nodes to be resumed"
-                                                    : "free slots";
+  const char* resource = first.needs_drained_node ? "drained nodes to be resumed" : "free slots";
+  if (first.refusal_time) resource = "dead nodes to be replaced";
   const std::string cause =
       first.entry.spec->is_step
           ? "the slots of other steps"

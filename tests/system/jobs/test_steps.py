@@ -66,9 +66,11 @@ def test_steps_in_sequence_have_their_own_streams_and_status(start_job, tmp_path
 
 
 def test_steps_share_the_slots_and_a_further_one_waits(start_job, tmp_path):
-    """The third step fits only with one rank on each node."""
+    """The second step fits only with one rank on each node."""
     script = """
-        run_step() { banyan run "$@" sh -c 'touch pid.$$; until [ -e trigger ]; do sleep 0.05; done'; }
+        run_step() {
+            banyan run "$@" sh -c 'touch pid.$$; until [ -e trigger ]; do sleep 0.05; done'
+        }
         run_step -n 2 --nodes 2 &
         until [ $(ls | grep -c pid) = 2 ]; do sleep 0.05; done
         run_step -n 2 &

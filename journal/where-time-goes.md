@@ -127,3 +127,7 @@ and 3 s for the slowest host that is kept. It assumes that the backup overlaps t
 
 Half of the time is the backup's, with every machine idle. Its one thread spent 6.6 s in the kernel's first touch of 2.1 GB and 0.8 s decrypting, while its host was 85% idle over the profile's 30 s.
 The root sent 6 MB and used 29 MB of memory. One machine was suspected twice, for at most 0.6 s, and no node was lost. The bad hosts took 125 of the 137 spares, because 30 slow hosts were replaced too.
+
+## After bounding the tree (30c9d49d)
+
+The questions for the work rig: what do the changes since 5f8a7ff3 gain at 2,000 x 64 and 16,000 x 8, and with 2.1 GB for the backup? Does a mass failure still lose no healthy node, and does 16,000 x 64 now finish at 2,048 ranks per core?

@@ -112,7 +112,7 @@ The VM pool had at most 500 machines, so the rig was 489 four-core VMs with 33 n
 **17.5 s** without faults, and **20.4 s** with `--spawn-faults 48,48,320,3s`; no daemon was paused. 16,000 x 1 took 4.9 s. The launcher exited 3 to 4 s later. The run cost 300 core-hours, of which the start was 205.
 
 I ran no floor probe. **An estimate of the limit is 3.5 s** without faults and 6.5 s with them: 0.7 s of spawns, 0.8 s in which the median machine started its ranks, 2 s for 136 MB of values per machine at 71 MB/s,
-and 3 s for the slowest host that is kept. It assumes that the backup overlaps the rest.
+and 3 s for the slowest host that is kept. Any design with one complete copy on that host needs 7.5 s for it, which makes the limits 8.2 and 11.2 s.
 
 | Phase | Half, s | 90% | Last | The first 90% | They waited for | The last 10% |
 |---|---|---|---|---|---|---|
@@ -125,9 +125,38 @@ and 3 s for the slowest host that is kept. It assumes that the backup overlaps t
 | Fence returned | 16.42 | 16.49 | 16.68 | 4 / 3 / 1 / 1 / 90 | **the backup** | 5 / 4 / 2 / 8 / 81 |
 | Values verified | 18.39 | 18.84 | 20.39 | 24 / 39 / 14 / 6 / 18 | fetches: 38 ms, 252 ms | 15 / 35 / 11 / 24 / 14 |
 
-Half of the time is the backup's, with every machine idle. Its one thread spent 6.6 s in the kernel's first touch of 2.1 GB and 0.8 s decrypting, while its host was 85% idle over the profile's 30 s.
+Half of the time is the backup's, with every machine idle. Its one thread spent 6.6 s in the kernel's first touch of 2.1 GB, so I first blamed that. But its host received a flat 215 to 235 MB/s
+in both launches, also in the second, where the thread was 35% busy. **The limit is the launch host's link**, which plain TCP filled with 280 MB/s.
 The root sent 6 MB and used 29 MB of memory. One machine was suspected twice, for at most 0.6 s, and no node was lost. The bad hosts took 125 of the 137 spares, because 30 slow hosts were replaced too.
 
 ## After bounding the tree (30c9d49d)
 
 The questions for the work rig: what do the changes since 5f8a7ff3 gain at 2,000 x 64 and 16,000 x 8, and with 2.1 GB for the backup? Does a mass failure still lose no healthy node, and does 16,000 x 64 now finish at 2,048 ranks per core?
+
+250 two-core VMs; the launches of 16,000 nodes had an 8-core launch host of their own. This set of VMs was faster than the earlier ones. The run cost 82 core-hours. Seconds, in the order of the launches:
+
+| Launch | 30c9d49d | 5f8a7ff3 | 6355b8a3 |
+|---|---|---|---|
+| `sparse`, 2,000 x 64, alternating | 5.7, 6.4, 3.8 | 7.4, 5.6, 4.1 | 12.2, 10.5, 10.6 |
+| 150 scattered reads | 15.8 | | 13.0 |
+| 1,000 scattered reads; `table`; 16 long chains | 13.6; 11.3; 10.5 | | |
+| 16,000 x 8 | 6.6 | 8.1 | |
+| 16,000 x 16 with bad hosts, and 0.5% of the daemons paused | 19.4 | | |
+| 16,000 x 64, at 2,048 ranks per core | **45.9** | failed twice, on other VMs | |
+| 16,000 x 8 with values of 16 KB | failed with status 1 | the same | |
+
+At 2,000 x 64 the spread between launches exceeds any gain over 5f8a7ff3, and the median is only 1.9 times as fast as 6355b8a3. The two slow launches waited 2.2 s for the backup, whose two-core VM also starts 512 ranks, and the fast one 1.3 s.
+I ran no floor probe on these VMs; on the last set the limit was 1.42 s. With 75% of the daemons frozen, the 32,000 survivors knew the deaths at 4.7 s and had read their values at 7.7 s.
+
+| Phase | Half, s | 90% | Last | The first 90% | They waited for | The last 10% |
+|---|---|---|---|---|---|---|
+| **`sparse`, the median launch:** first rank started | 1.22 | 1.23 | 1.27 | 3 / 5 / 2 / 2 / 89 | their spawn, the commit, the vote | 3 / 5 / 2 / 7 / 83 |
+| Fence entered | 1.81 | 2.02 | 2.74 | 68 / 20 / 5 / 4 / 3 | | 61 / 19 / 7 / 10 / 2 |
+| Fence returned | 4.03 | 4.04 | 4.09 | 6 / 4 / 4 / 2 / 83 | the last entry, then the backup | 8 / 5 / 5 / 11 / 71 |
+| Values verified | 4.57 | 4.72 | 5.63 | 30 / 25 / 12 / 3 / 30 | fetches: 9.4 ms, the slowest 1% over 76 ms | 22 / 22 / 11 / 29 / 17 |
+| **16,000 x 64:** first rank started | 2.43 | 2.46 | 2.57 | 5 / 20 / 5 / 4 / 65 | the same | 6 / 22 / 5 / 6 / 61 |
+| Fence entered | 8.80 | 10.67 | 16.21 | 60 / 28 / 6 / 5 / 1 | | 52 / 28 / 9 / 10 / 1 |
+| Fence returned | 18.27 | 18.74 | 22.49 | 20 / 14 / 7 / 3 / 57 | the last entry | 25 / 18 / 8 / 11 / 39 |
+| Values verified | 38.89 | 42.19 | 45.80 | 28 / 36 / 16 / 10 / 10 | fetches: 151 ms, 4.0 s | 28 / 35 / 16 / 14 / 7 |
+
+The overloaded launch lost no node. Its log has 167 suspicions and 4 bypasses, where the failed ones had thousands.

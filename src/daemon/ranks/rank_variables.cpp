@@ -159,11 +159,12 @@ void RankVariables::append_rank_variables(const wire::ProgramT& program, Rank ra
                                           std::vector<std::string>& environment) const {
   append_variables({"BANYAN_RANK", "OMPI_COMM_WORLD_RANK", "SLURM_PROCID", "PALS_RANKID"},
                    std::to_string(rank), program, environment);
-  append_variables({"BANYAN_LOCAL_RANK", "OMPI_COMM_WORLD_LOCAL_RANK", "MPI_LOCALRANKID",
-                    "SLURM_LOCALID", "PALS_LOCAL_RANKID", "PMI_LOCAL_RANK"},
-                   std::to_string(local_rank), program, environment);
+  append_variables({"BANYAN_LOCAL_RANK", "OMPI_COMM_WORLD_LOCAL_RANK"}, std::to_string(local_rank),
+                   program, environment);
   append_variables({"OMPI_COMM_WORLD_NODE_RANK"}, std::to_string(job_.first_node_rank + local_rank),
                    program, environment);
+  append_variables({"MPI_LOCALRANKID", "SLURM_LOCALID", "PALS_LOCAL_RANKID", "PMI_LOCAL_RANK"},
+                   std::to_string(local_rank), program, environment);
   if (job_.spec.framework == wire::Framework::Torch) {
     append_variables({"RANK"}, std::to_string(rank), program, environment);
     append_variables({"LOCAL_RANK"}, std::to_string(local_rank), program, environment);

@@ -58,7 +58,7 @@ The times did not differ. So the first change helps where CPUs are short, and th
 |---|---|
 | A node that has waited 50 ms in a fence allocates the memory of its copies and of 16 gets per rank | A huge page takes 3 to 10 ms on these VMs, and stalled the first round |
 | The store grows by extents only after 3 MiB of gets | A node of `sparse` needs 2.2 MB, and allocated 4 MiB. By calculation both together take up to 0.17 of the 0.4 s that the median VM's daemons spend in the gets |
-| A frame acknowledges 32 KiB of payload | A gateway retained up to 256 KiB per peer. Lowering the threshold for small frames too doubled their acknowledgements |
+| A frame acknowledges 32 KiB of payload | A gateway retained up to 256 KiB per peer. Lowering the threshold for small frames too quadrupled their acknowledgements |
 | Nodes of one machine use one link for copies and gets | One handshake less per node |
 | A node that sends all requests to its gateway looks up no holder | About a tenth of the daemons' samples in the gets of a million ranks, estimated from one VM's profile |
 | The root sorts the block ranges | Each daemon sorted them twice: 0.33 ms at 2,000 nodes |

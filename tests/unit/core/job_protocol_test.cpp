@@ -145,6 +145,30 @@ TEST_P(JobProtocolTest, StartsEachRankOnceWhateverTheOrderOfVotes) {
   }
 }
 
+TEST_P(JobProtocolTest, ChildMayStartBeforeItsControlParent) {
+  ASSERT_EQ(cluster.get_mesh(8).get_control_parent(), 7U);
+  ASSERT_EQ(cluster.get_mesh(7).get_control_parent(), 4U);
+  tree.shortcut.set_children({0, 1, 2, 3, 4, 5, 6, 8});
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    nodes[node].tree.shortcut.set_children(node == 4 ? std::vector<NodeIndex>{7}
+                                                     : std::vector<NodeIndex>{});
+    nodes[node].step_delay = node == 1 ? 200ms : 1ms;
+  }
+  cluster.get_scheduler().schedule_task(100ms, [this] { cluster.pause_node(4, 300ms); });
+  cluster.get_scheduler().schedule_task(300ms, [this] {
+    EXPECT_EQ(nodes[8].start_count, 1);
+    EXPECT_EQ(nodes[7].start_count, 0);
+  });
+  launch_job();
+  EXPECT_TRUE(coordinator.is_running(kJobId));
+  finish_ranks();
+  EXPECT_EQ(wait_for_result().exit_status, 0);
+  for (const TestNode& node : nodes) {
+    EXPECT_EQ(node.start_count, 1);
+    EXPECT_EQ(node.tree.reducer.get_ballot_count(), 0);
+  }
+}
+
 TEST_P(JobProtocolTest, ReportsTheFirstCause) {
   launch_job();
   nodes[5].exit_rank({.exit_code = 3});

@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "core/topology/ring_stride.hpp"
+
 namespace banyan {
 namespace {
 
@@ -30,15 +32,16 @@ Frame make_finish_report(const Job& job) {
 }
 
 // A live node whose path to the root shares no node with this node's. The search starts at a
-// different index on each node, which spreads the connections.
+// different index on each node, and leaves a dead range in one step, which spreads the connections.
 std::optional<NodeIndex> find_relay_node(const Mesh& mesh) {
   const Tree& tree = mesh.get_control_tree();
   const View& view = mesh.get_view();
   const IndexSet excluded_nodes =
       view.dead_nodes | view.bypassed_nodes | view.get_leaf_nodes(mesh.get_node_table());
   const uint32_t node_count = mesh.get_node_table().get_node_count();
+  const uint64_t stride = get_ring_stride(node_count);
   for (uint32_t offset = 0; offset < node_count; ++offset) {
-    const NodeIndex node = (mesh.get_self() + node_count / 2 + offset) % node_count;
+    const NodeIndex node = (mesh.get_self() + node_count / 2 + offset * stride) % node_count;
     if (!excluded_nodes.contains(node) &&
         tree.get_next_hop(kRootNode, node) != tree.get_next_hop(kRootNode, mesh.get_self())) {
       return node;

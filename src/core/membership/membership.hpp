@@ -74,8 +74,8 @@ class Membership {
   // that has never answered.
   // On a node: ranks are about to start, so the first lease is cut to the length of a normal one.
   virtual void end_startup() = 0;
-  // On a node. Drops `request` unless the next heartbeat shows both of its ends responsive, so that
-  // failures and outages cause no requests.
+  // On a node. Drops `request` unless the next heartbeat shows its node and destination responsive,
+  // so that failures and outages cause no requests.
   virtual void send_dial_request(const wire::MeshDialRequestT& /*request*/) {}
 };
 

@@ -58,11 +58,13 @@ void NodeMembership::flush_dial_requests(const Frame& heartbeat_frame, const Rel
   if (dial_requests_.empty()) return;
   const auto heartbeat = Heartbeat::from_frame(heartbeat_frame, {0, context_.get_node_count()});
   if (!heartbeat) return;
+  // The entries of dead nodes are arbitrary.
   const IndexSet nodes =
-      heartbeat->answers.find_nodes_since(heartbeat->get_cutoff(kSuspicionTimeout));
+      heartbeat->answers.find_nodes_since(heartbeat->get_cutoff(kSuspicionTimeout)) -
+      heartbeat->view.dead_nodes;
   for (const auto& request : std::exchange(dial_requests_, {})) {
     if (nodes.contains(request.node) &&
-        (request.peer == kRootNode || nodes.contains(request.peer))) {
+        (request.destination == kRootNode || nodes.contains(request.destination))) {
       relay.send_upstream(make_frame(request));
     }
   }

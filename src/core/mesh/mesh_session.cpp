@@ -301,11 +301,11 @@ void MeshSession::probe_relays(bool includes_root) {
 void MeshSession::request_dials() {
   if (route_ || is_link_connected_ || is_stopped_) return;
   if (link_ != 0 && !carrier_.is_link_stalled(link_)) return;
-  carrier_.request_dial(peer_, channel_);
+  carrier_.request_dial(*this, peer_);
   // If the peer cannot dial either, the root relays.
   if (peer_ != kRootNode &&
       silent_round_count_ + 1 >= get_silent_round_count_before_root(channel_)) {
-    carrier_.request_dial(kRootNode, channel_);
+    carrier_.request_dial(*this, kRootNode);
   }
 }
 

@@ -52,7 +52,7 @@ class MeshSession {
     virtual std::optional<NodeIndex> find_known_relay(NodeIndex peer) const = 0;
     // Whether a peer's route to this node has recently led through the root.
     virtual bool has_root_relayed() const = 0;
-    virtual void request_dial(NodeIndex peer, Channel channel) = 0;
+    virtual void request_dial(const MeshSession& session, NodeIndex dialer) = 0;
     virtual void count_resent_frames(uint64_t frame_count) = 0;
   };
 

@@ -83,10 +83,12 @@ void ReliableMesh::redial_stalled_links() {
   }
 }
 
-void ReliableMesh::request_dial(NodeIndex peer, Channel channel) {
+void ReliableMesh::request_dial(const MeshSession& session, NodeIndex dialer) {
   if (!dial_request_sender_) return;
-  dial_request_sender_(
-      {.node = get_self(), .peer = peer, .channel = static_cast<uint8_t>(channel)});
+  dial_request_sender_({.node = get_self(),
+                        .peer = dialer,
+                        .channel = static_cast<uint8_t>(session.get_channel()),
+                        .destination = session.get_peer()});
 }
 
 void ReliableMesh::handle_dial_request(const wire::MeshDialRequestT& request) {

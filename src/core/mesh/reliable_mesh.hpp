@@ -87,7 +87,7 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   std::optional<NodeIndex> select_relay(NodeIndex peer, uint32_t& cursor) const override;
   std::optional<NodeIndex> find_known_relay(NodeIndex peer) const override;
   bool has_root_relayed() const override;
-  void request_dial(NodeIndex peer, Channel channel) override;
+  void request_dial(const MeshSession& session, NodeIndex dialer) override;
   void count_resent_frames(uint64_t frame_count) override { resent_frame_count_ += frame_count; }
 
   Transport& transport_;

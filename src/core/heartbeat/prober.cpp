@@ -87,6 +87,7 @@ IndexSet Prober::find_reached_nodes(Round round_count) const {
 void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
   ++round_;
   path_report_counts_.clear();
+  starved_nodes_ = options.is_overloaded ? options.stale_nodes : IndexSet();
   crash_checker_.start_round();
   update_scan_budget();
   const IndexSet covered_nodes = find_recent_nodes(covered_rounds_) - options.stale_nodes;
@@ -160,7 +161,7 @@ IndexSet Prober::divide_targets(const IndexSet& covered_nodes, const RoundOption
 }
 
 IndexSet Prober::find_possible_delegates() const {
-  return find_reached_nodes() - crash_checker_.get_suspects() -
+  return find_reached_nodes() - starved_nodes_ - crash_checker_.get_suspects() -
          (indirect_targets_ - find_recent_nodes(direct_rounds_));
 }
 
@@ -345,7 +346,7 @@ void Prober::record_answer(NodeIndex node, const SequenceTable& answers) {
 void Prober::delay_search() { search_round_ = round_ + 1 + kSearchDelay; }
 
 void Prober::record_report(NodeIndex helper, const ProbeReport& report) {
-  sectors_.record_report(helper);
+  if (!starved_nodes_.contains(helper)) sectors_.record_report(helper);
   covered_rounds_.raise_nodes(covering_answers_.merge_table(report.covering_answers), round_);
   const IndexSet newly_reached_nodes = own_rounds_.raise_nodes(report.responding_nodes, round_);
   for (const NodeIndex node : (report.responding_nodes & indirect_targets_).to_vector()) {

@@ -30,6 +30,8 @@ class Prober {
     bool is_urgent = false;
     // For an election, whose steps must not each wait for the probes of a further failure.
     bool keeps_targets = false;
+    // Stale nodes then are probably starved, and would delay the probes of a sector.
+    bool is_overloaded = false;
   };
 
   Prober(const Context& context, PeerLinks& links);
@@ -96,6 +98,7 @@ class Prober {
   Tree tree_;
   std::vector<NodeIndex> children_;
   HeartbeatSlicer heartbeat_;
+  IndexSet starved_nodes_;  // the stale ones of an overloaded tree
   IndexSet targets_;
   IndexSet indirect_targets_;
   // The uncovered nodes that have answered a probe, and those that the root keeps for itself.

@@ -114,7 +114,8 @@ void RootMembership::start_round() {
   prober_.start_round(make_heartbeat(), {.stale_nodes = stale_nodes_,
                                          .starting_nodes = get_starting_nodes(),
                                          .is_urgent = bypass_policy_.is_death_overdue(),
-                                         .keeps_targets = !state_.is_view_published()});
+                                         .keeps_targets = !state_.is_view_published(),
+                                         .is_overloaded = is_overloaded()});
   schedule_round();
 }
 
@@ -178,15 +179,18 @@ void RootMembership::advance_round() {
     update_suspects();
     stale_nodes_ = find_silent_nodes(kBypassTimeout) - get_starting_nodes();
     propose_change();
-    const bool is_overloaded =
-        overload_detector_.find_overload_round() >= get_round(state_.get_cutoff(kFailureTimeout));
     // The renewals of leases wait in the queues of starved machines, which no kernel reports.
-    if (is_overloaded) state_.cpu_wait_time_ms += kHeartbeatInterval / std::chrono::milliseconds(1);
+    if (is_overloaded())
+      state_.cpu_wait_time_ms += kHeartbeatInterval / std::chrono::milliseconds(1);
     if (state_.is_view_published()) {
-      publish_view(bypass_policy_.choose_bypasses(get_starting_nodes(), is_overloaded));
+      publish_view(bypass_policy_.choose_bypasses(get_starting_nodes(), is_overloaded()));
     }
   }
   start_round();
+}
+
+bool RootMembership::is_overloaded() const {
+  return overload_detector_.find_overload_round() >= get_round(state_.get_cutoff(kFailureTimeout));
 }
 
 void RootMembership::update_suspects() {
@@ -208,7 +212,8 @@ void RootMembership::update_suspects() {
 Frame RootMembership::make_heartbeat() {
   check_invariant(election_ || state_.sequence >= first_sequence_, "sequences grow across terms");
   sent_sequence_ = state_.sequence;
-  state_.unreached_nodes = prober_.find_unreached_nodes();
+  // The dials of all nodes would keep a starved node silent.
+  state_.unreached_nodes = is_overloaded() ? IndexSet() : prober_.find_unreached_nodes();
   if (const RelayMap relays = prober_.find_relays();
       std::exchange(state_.relays, relays) != relays) {
     callbacks_.on_relays(relays);

@@ -55,6 +55,7 @@ class RootMembership final : public Membership {
   void start_round();
   void schedule_round();
   void advance_round();
+  bool is_overloaded() const;
   void update_suspects();
   // The nodes that are suspects in the committed heartbeat or a later one.
   IndexSet get_recent_suspects() const;

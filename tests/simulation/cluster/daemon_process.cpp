@@ -37,6 +37,13 @@ class SimulatedDaemon final : public DaemonProcess {
     main_loop_.block_thread([this, task] { run_with_valid_lease(task); });
   }
 
+  void enforce_lease(TimePoint expiry_time) {
+    watchdog_timer_.start(expiry_time + kill_delay_ - process_.get_time(), [this, expiry_time] {
+      if (process_.get_time() < expiry_time + kill_delay_) return enforce_lease(expiry_time);
+      exit_process("its watchdog enforced the lease");
+    });
+  }
+
   void renew_launch_lease() {
     lease_.renew_before_commit(process_.get_time());
     launch_lease_timer_.start(1s, [this] { renew_launch_lease(); });
@@ -53,15 +60,16 @@ class SimulatedDaemon final : public DaemonProcess {
     if (self != self_) report_violation("P1: the daemon of slot {} became node {}", self_, self);
     renew_launch_lease();
     launch_lease_timer_.cancel();
-    Mesh& mesh = join_mesh(table, {.on_lease =
-                                       [this](const membership::Lease& lease) {
-                                         lease_.renew_lease(lease);
-                                         main_loop_.unblock_thread();
-                                       },
-                                   .start_root =
-                                       [this](const NodeTable&, const wire::CandidacyT& candidacy) {
-                                         start_root(candidacy);
-                                       }});
+    Mesh& mesh = join_mesh(
+        table,
+        {.on_lease =
+             [this](const membership::Lease& lease) {
+               lease_.renew_lease(lease);
+               main_loop_.unblock_thread();
+             },
+         .on_exit_deferred = [this](Duration delay) { kill_delay_ = delay; },
+         .start_root = [this](const NodeTable&,
+                              const wire::CandidacyT& candidacy) { start_root(candidacy); }});
     node_ = std::make_unique<Node>(
         mesh, Node::Ports{.create_segment = &test::create_heap_segment,
                           .backup_transport = &backup_transport_,
@@ -80,11 +88,9 @@ class SimulatedDaemon final : public DaemonProcess {
   RootStarter start_root_;
   DaemonLaunch launch_;
   Timer launch_lease_timer_{main_loop_};
+  Duration kill_delay_{};
   Timer watchdog_timer_{context_.get_scheduler()};
-  membership::LeaseGuard lease_{[this](TimePoint kill_time) {
-    watchdog_timer_.start(kill_time - process_.get_time(),
-                          [this] { exit_process("its watchdog enforced the lease"); });
-  }};
+  membership::LeaseGuard lease_{[this](TimePoint kill_time) { enforce_lease(kill_time); }};
   ObservedTransport backup_transport_{context_, self_, main_loop_,
                                       process_.get_transport(kBackupService)};
   std::unique_ptr<Node> node_;

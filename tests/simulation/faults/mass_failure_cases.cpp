@@ -66,7 +66,8 @@ void add_rolling_starvation(Builder& builder) {
   scenario.costs.emplace();
   scenario.radix = 8;
   scenario.nodes_per_machine = 64;
-  scenario.workload = {.round_count = 3, .has_only_puts = true, .max_compute_time = 300ms};
+  scenario.max_link_count = 1024;
+  scenario.workload = {.round_count = 3, .max_compute_time = 300ms};
   scenario.faults.push_back({.kind = kStarveMachines, .duration = 15s});
 }
 
@@ -95,6 +96,7 @@ std::map<std::string, Case> make_mass_failure_cases() {
   cases["crash-all-ranks"] = add_crash_of_all_ranks;
   cases["lose-quarter"] = [](Builder& builder) {
     add_fault_after_fence(builder, kLoseMachine, select_share(builder, 25));
+    builder.scenario.max_link_count = 1024;
   };
   cases["starvation"] = add_rolling_starvation;
   cases["single-relay"] = [](Builder& builder) {

@@ -48,6 +48,9 @@ On an idle 32-core machine (2b65e0eb against 6355b8a3), seconds until the last r
 | 150 reads no slower | 1.2 times the time | The median VM needs 5.5 s for the misses and the slowest 21 s, as long as for the table. No policy helps; only less work per miss or per byte |
 | Long chains at 3 times | 1.4 | On a VM whose host delays each wake-up, a lone miss takes 11 ms, and one node's table about 11 s |
 
+An earlier switch to the table would not reach `collect` for 150 to 1,000 reads. Of the 4 to 5 s by which they are slower on the rig, 1.7 s precede the fence's return, and 1 s is the 32 misses that `sparse` has too.
+Holding all readers from their first miss would save that second by calculation, and cost `sparse` 0.2 s. It was not built.
+
 ## Costs
 
 All are in bytes of bulk transfer (`stream_plan.hpp`), calibrated on the slowest VMs, which decide a launch.
@@ -87,6 +90,12 @@ backup late. The default then collected beside a healthy backup, as seven of the
 a gateway that finished early voted "late", and that vote was stale when the last one arrived. Now nodes vote as soon as they hold their copies, the root asks for a second vote if an upload is pending,
 and the timeout counts from the time that all copies took. The second vote overlaps the uploads; the rig's figures predate it.
 
+That time included a holder's pause, so 1.5 s of it made a fence wait 6 s for a stopped backup. Each node now adds up the gaps between its copies' chunks, each for at most 0.25 s,
+and the vote carries the largest sum. A slow network has many short gaps, and a pause one long one.
+
+A tester saw two deaths late beside a stopped backup, by the timestamps of the output. One was the launcher's last line, after 10.8 s, of a job that had not finished its start. That line follows the dead node's lease, and came
+8.4 to 8.6 s after the stop in all seven repetitions; ranks knew after 4.5 to 5.7 s. The other, 12.5 s, did not recur. Other jobs of that series needed 8 s to start instead of 0.5, so the machine is the probable cause.
+
 ## The backup's time
 
 It allocates the expected table while the tree forms, and gateways upload for their groups: 250 links instead of 2,000. These were not measured apart. With both, the rig's fence still
@@ -99,6 +108,27 @@ At 16,000 nodes the backup refused to start, because it asked for two descriptor
 A million ranks put 2.1 GB, and a node that shares its machine with 31 others may store 340 MB. Values cannot be evicted, because a get returns a pointer into the store. So such a table streams only
 if it fits the other nodes' shares, which a node's fetched values then use. With one node per machine, or with `--store-limit`, the table must fit as before. If all nodes of one machine
 read most of such a table, their gets fail; no design avoids that without sharing memory between the nodes.
+
+Records that no reader waited for could take all of that memory, so one `banyan_prefetch` made later gets fail. They now stop at half of it. The rest stays open:
+
+| Idea | Obstacle |
+|---|---|
+| Evict fetched values | `banyan_get` promises its pointer until `banyan_finalize`. 32 nodes that read 2.1 GB each hold 67 GB |
+| Copy them to the rank's heap | The same memory, and the error becomes an OOM kill |
+| Evict, and fetch again on a `userfaultfd` fault | Without privilege, a system call that reads an evicted value fails, and a reader that has not registered reads zeros |
+| Bypass the store for PMI-1 and PMIx, whose gets copy | Feasible: the fetch would complete with its records, and three readers would merge them with the store by put index. Not built |
+
+## The survivors' reads
+
+`test_survivors_read_every_value` took 12 s of its 10 on a slow machine. It is CPU time and no chain of timeouts: without any failure, all 128 readers took longer than the 96 survivors.
+
+| 96 survivors read 8.6 MB each, on a loaded machine | CPU seconds |
+|---|---|
+| The test's reader, with one `rand_r` per byte; with eight bytes per step | 6.1; 0.6 |
+| The daemons, before and after the [bounded hedges](miss-cost.md#hedges-under-overload); the load differed | 11.2 to 13.0; 10.7 to 10.9, and 6.3 on a quiet machine |
+
+Of the daemons' time, the emulated network has 31%, first touches 16% and AES-GCM 11%. They send 900 MB for 730 MB of need, because the values that were fetched before the switch come again with the table.
+Pulling a whole contribution at a miss would save that fifth, but only with one rank per node and large values, and would make every relay store them.
 
 ## Not built
 

@@ -29,6 +29,31 @@ The simulator's case `stream-mass-failure` checks it with the daemon's own `Back
 
 The 16 holders stay, because the fetch routes are built on them. Their number now affects only speed.
 
+## At a million ranks
+
+The fence took 10 of 20 s on 489 four-core VMs, with every machine 90% idle. A profile of the launch host showed 6.6 s of first touches in the backup's only thread,
+and the first guess was that those were the limit. The host's samples refute that:
+
+| Launch | The backup's thread | Received |
+|---|---|---|
+| Cold memory, after the preallocated part | 90% busy | about 220 MB/s |
+| Warm memory, all allocated after 1 s | 35% busy | about 215 MB/s |
+
+So the limit is the path into that VM, which carries 280 MB/s of plain TCP: **7.5 s for 2.1 GB**. It is saturated from the first entries on, so earlier uploads would gain under a second.
+
+| Change | Its own effect |
+|---|---|
+| Anonymous huge pages, which up to eight threads populate ahead of the writer | The event loop no longer allocates. It matters on a link above 0.3 GB/s, the rate of one thread's first touches there |
+| A gateway holds its offers while one is unanswered; the backup grants up to 1 MiB per link at once, and sends a link's receipts together | In a unit test with groups of eight, under 2.5 packets to each gateway instead of 9.8 |
+| A grant that one of two intervals later has overtaken leaves the window | With a quarter of 256 gateways paused, all others' uploads end within 0.6 s, when 45% had before |
+
+| Not built | Why |
+|---|---|
+| Several receiving threads | Decryption and copies took about 1.1 s of the 10 |
+| A success before the backup is complete, with the upload beside the gets | It is the only way below 7.5 s, but the loss of all 16 holders in that time would end the job |
+| A common part of the table on every node, and only the rest in the backup | 33 nodes share 71 MB/s, so 10 s move 1% of the table |
+| No backup where any death ends the job | Already so with `--on-failure abort` and in MPI jobs. A libbanyan job outlives deaths by default |
+
 ## Deleted
 
 Substitutes for dead holders, the votes for restored copies, resumption and completion, the background transfer with its pauses, the report's

@@ -76,7 +76,17 @@ The gets of `sparse` at 16,000 x 8 took 1.5 s on the median VM and 6.0 s on the 
 
 2,000 x 1 with 24 scattered reads once did not finish in 140 s on a very busy machine. On 3 CPUs that job reached about 45,000 links and lost most of its nodes: each hedge opened
 a link, whose handshake outlasted the timeout. With exponential backoff it finishes after 38 s of gets and 31,000 links, and loses no node. That is still three times the links of a launch
-without gets. A node that fails over to another node of its group, instead of to every remote gateway, would bound them.
+without gets.
+
+Three rules now bound them:
+
+| Rule | Its own effect, in unit tests |
+|---|---|
+| A group fails over to its next node, which then replaces the gateway, and after that to the backup | With a paused gateway, one of seven members sends to other machines, instead of all |
+| A gateway avoids a silent relay by a step of the next lower digit | No new link, instead of one per holder behind that relay |
+| Hedges go to the backup only if the silent peers outnumber those that answer, instead of from four on | With a quarter of 1,024 nodes silent, the backup sends under a tenth of the values' bytes, instead of 45% |
+
+Under the old threshold the backup had served 135 MB in a launch of a million ranks without faults.
 
 The backoff costs a mass failure time. At 256 x 2, the survivors of a random three quarters read every value after 4.5 s instead of 2.3 s, one launch each.
 With 5% of the daemons paused, 20 reads took 0.4 to 1.1 s instead of 0.4 s.

@@ -129,6 +129,7 @@ Records that no reader waited for could take all of that memory, so one `banyan_
 
 Of the daemons' time, the emulated network has 31%, first touches 16% and AES-GCM 11%. They send 900 MB for 730 MB of need, because the values that were fetched before the switch come again with the table.
 Pulling a whole contribution at a miss would save that fifth, but only with one rank per node and large values, and would make every relay store them.
+On three CPUs of a loaded machine, of which 60% were stolen, the four heaviest cases still took 7.2 to 10.9 s. Without that theft they took 2.4 to 4.6 s.
 
 ## Not built
 

@@ -88,6 +88,9 @@ Three rules now bound them:
 
 Under the old threshold the backup had served 135 MB in a launch of a million ranks without faults.
 
+With real processes the gain is smaller. 384 x 1 on 0.4 of a CPU had opened 1,154 and 1,135 fetch links after 40 s, against 1,739 and 2,016; no launch had finished. 1,000 x 1 on two loaded CPUs opened 9,342 links
+of all kinds, against 9,069, 10,274 and 9,917, and 7,261 with a single read. The job of 2,000 nodes was not repeated.
+
 The backoff costs a mass failure time. At 256 x 2, the survivors of a random three quarters read every value after 4.5 s instead of 2.3 s, one launch each.
 With 5% of the daemons paused, 20 reads took 0.4 to 1.1 s instead of 0.4 s.
 

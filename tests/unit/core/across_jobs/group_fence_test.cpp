@@ -171,6 +171,21 @@ TEST_P(GroupFenceTest, SurvivorsAgreeAfterADeath) {
   run_fences([this] { kill_rank(draw_member()); });
 }
 
+TEST_P(GroupFenceTest, DeathAfterItsOwnJobsFenceAndBeforeTheLastEntryFails) {
+  const Process last_member{3, 1};
+  for (const Process& process : list_processes(members)) {
+    if (process != last_member) enter_fence(process);
+  }
+  cluster.run_for(1s);
+  kill_rank({2, GetParam() % 10});
+  cluster.run_for(1ms);
+  enter_fence(last_member);
+  cluster.run_for(10s);
+  for (const Process& process : list_processes(members)) {
+    EXPECT_EQ(outcomes[process].at(0).status, Status::kRanksLost);
+  }
+}
+
 TEST_P(GroupFenceTest, SurvivorsAgreeAfterAnExit) {
   run_fences([this] {
     const Process process = draw_member();

@@ -23,6 +23,8 @@ All values still pass the tree's top, and every call sends them again, also a di
 `group_fence_test` runs the real protocols in virtual time, with three jobs, random entries, pauses, deaths, lost nodes and new roots, and checks each success
 when a rank sees it. It found a hang in 2 of 24 schedules with two new roots: a job's trim of its own fences retired every ballot of that job with the highest
 subject bit, which half of my hashes had. My first guess, that the second root had not recovered, was wrong.
+The tests fail without the confirmation (24 of 24 schedules), the restored watches (26 of 48) or the record of handled name requests (4 of 32). The first
+needed a schedule of its own: no random one put a death between a job's own fence and the last entry.
 
 ## Names
 

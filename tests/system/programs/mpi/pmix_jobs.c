@@ -10,6 +10,8 @@
 #define CHECK(condition) ((condition) ? (void)0 : errx(99, "line %d: %s", __LINE__, #condition))
 #define CALL(call) CHECK((call) == PMIX_SUCCESS)
 
+extern char** environ;  // NOLINT(readability-redundant-declaration): unistd.h needs _GNU_SOURCE
+
 static pmix_proc_t self;
 static pmix_proc_t both_jobs[2];  // the own one first, with wildcards
 static uint32_t other_size;
@@ -168,8 +170,8 @@ static void spawn_child(char* program) {
   } else {
     CHECK(status == PMIX_ERR_NOT_FOUND);
     char* arguments[] = {program, "spawn", NULL};
-    char* environment[] = {"IS_CHILD=1", NULL};
-    pmix_app_t child = {.cmd = program, .argv = arguments, .env = environment, .maxprocs = 100};
+    CHECK(setenv("IS_CHILD", "1", 1) == 0);  // NOLINT(concurrency-mt-unsafe): no thread reads it
+    pmix_app_t child = {.cmd = program, .argv = arguments, .env = environ, .maxprocs = 100};
     pmix_proc_t name = {0};
     CHECK(PMIx_Spawn(NULL, 0, &child, 1, name.nspace) == PMIX_ERR_JOB_FAILED_TO_LAUNCH);
     child.maxprocs = 2;

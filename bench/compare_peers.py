@@ -256,6 +256,9 @@ def build_command(
     if job.workload == "spawn" and launcher.mpi_library in ("openmpi4", "openmpi5"):
         # Open MPI connects jobs only through TCP, and ignores loopback by default.
         command += ["-x", "OMPI_MCA_btl_tcp_if_include=lo"]
+    if job.workload == "spawn" and name.startswith("prrte"):
+        # Children do not inherit --bind-to.
+        command += ["--prtemca", "hwloc_default_binding_policy", "none"]
     command += ["-n", str(1 if job.workload == "spawn" else job.rank_count)]
     if job.workload == "true":
         return [*command, "/bin/true"]

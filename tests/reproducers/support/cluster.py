@@ -7,6 +7,7 @@ network namespaces, so that the kernel removes every process, link and rule when
 
 import contextlib
 import json
+import math
 import os
 import shutil
 import signal
@@ -20,6 +21,7 @@ PREFIX = os.path.abspath(os.environ.get("BANYAN_PREFIX", "build"))
 SOURCE_DIRECTORY = os.path.abspath(os.path.dirname(__file__) + "/../programs")
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 LOGIN, SECOND_LOGIN = 200, 201  # host numbers without a daemon; nodes are 0, 1, ...
+SLOWDOWN_NOISE = 0.3  # a slowdown of up to 1.3 adds no CPU
 get_time = time.monotonic
 
 
@@ -74,7 +76,7 @@ def sleep_until(deadline):
 
 def restrict_cpus(cpu_count):
     """Keeps the capacity of `cpu_count` CPUs: on a slow machine, that takes more of them."""
-    cpu_count = round(cpu_count * float(os.getenv("TEST_SLOWDOWN", "1")))
+    cpu_count *= math.ceil(float(os.getenv("TEST_SLOWDOWN", "1")) - SLOWDOWN_NOISE)
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cpu_count])
 
 

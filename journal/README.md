@@ -22,6 +22,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | PMIx programs get banyan's own client | [client](pmix-client.md), [front ends](mpi-front-ends.md) |
 | A session ends with its own process, and a job with its last writer | [program identity](program-identity.md), [job end](job-end.md), [signals](signal-state.md) |
 | A result is derived from structured failures, and synced before it is confirmed | [result](job-result.md), [confirmed events](confirmed-events.md) |
+| A child job is an ordinary run that is admitted at once or refused | [child jobs](child-jobs.md) |
 | Other launchers' settings are honoured or refused | [settings](other-launchers-settings.md), [command lines](launcher-compatibility.md) |
 | The simulator runs the daemon's own protocols | [simulation](simulation.md), [costs](simulated-costs.md), [promise checker](promise-checker.md) |
 

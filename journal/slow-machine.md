@@ -32,6 +32,7 @@ No promised deadline, workload or seed has changed. Class b lacked CPUs, and cla
 | `test_repeated_pauses`, `test_repeated_pauses_outlast_no_lease`, `test_pauses_of_3_s_cause_no_death` | c | The fault model requires an answer between two pauses, and they slept 0.1 to 0.5 s | The same gap, but not before each thread of the daemon has run and blocked |
 | `stall_threads` in `test_mpi_protocols.py` | c | psutil sorts thread ids as strings. With process 9941 it waited for the main thread before the others, for ever | The main thread is reaped last |
 | `test_interior_daemon_fails_before_the_commit[frozen]` | c | The warning comes 4 s after the last daemon's start, and names a daemon that has been silent for 3 s. So the freeze had 1 s | One more daemon starts after the freeze |
+| `test_member_is_retried_after_the_loss_of_a_node`, and one read each in `test_status.py` and `test_tree_operations.py` | c | A process's environment is empty during `execve` | `read_variable` waits for the value |
 | `test_log_is_bounded` | c | `run` waits only 4 s for the log's writer, which needed over 9 s under TSan | It waits for the rotation |
 | `ranks_starve_heartbeat` | c | It gave the launch 3 to 4 s. Ranks that compute before the daemon has counted them can still starve it | The ranks also wait until all have existed for 1.2 s, and compute for 16 s as before |
 | `pmix_fence_omits_commit` | c | Its time limit of 35 s only detects a hang; 41 jobs took 2.5 to 15 s each, and none hung | 200 s |
@@ -47,7 +48,19 @@ The missed deadlines of `test_detection_bound.py` and the failover scenarios, an
 
 ## Runs
 
-RUNS
+All under the tool at 60%, once each, while other work ran on the machine. The failures are those of the tables above, and each of those tests passed after its change.
+
+| Tests | Build | CPUs |
+|---|---|---|
+| `tests/system`, except about 35 tasks that a relink disturbed | release | as on a fast machine |
+| `tests/reproducers` | release | as on a fast machine |
+| `tests/promises`, all that run under a sanitizer | TSan | 8 or 5 |
+| `test_detection_bound.py`, `test_repeated_outages.py`, `test_default_fence.py`, and a part of the random schedules | release | as on a fast machine, or at most 5 |
+| Most of `tests/system/{jobs,launch}`, and a small part of `resident` | TSan | at most 2 |
+| The tests added since that commit | release and TSan | at most 2 |
+
+Not run: ASan, for which the slower TSan stood in; the unit tests; `tests/system/library` and the older tests of `mpi` under a sanitizer; the release cases of `test_scenarios.py` and `test_failover_scenarios.py`.
+`extreme_overload_ends_resident_tree` has the least margin. On 3 such CPUs it passed once, and failed once while the machine was out of memory.
 
 ## Not done
 

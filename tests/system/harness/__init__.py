@@ -4,7 +4,7 @@ from harness.job import Job, Result
 from harness.mock_ssh import MockSsh
 from harness.network import Namespace, Network
 from harness.paths import BANYAN, BANYAN_BENCH, BUILD_DIRECTORY, IS_SANITIZER_BUILD, IS_TSAN_BUILD
-from harness.processes import wait_for_idle_threads
+from harness.processes import read_variable, wait_for_idle_threads
 from harness.repetition import scale_repeat_count
 from harness.resident_tree import ResidentTree
 from harness.runner import Runner
@@ -23,6 +23,7 @@ __all__ = [
     "ResidentTree",
     "Result",
     "Runner",
+    "read_variable",
     "scale_repeat_count",
     "scale_timeout",
     "wait_for_idle_threads",

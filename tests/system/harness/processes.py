@@ -26,6 +26,11 @@ def find_processes(marker_prefix: str) -> list[psutil.Process]:
     return processes
 
 
+def read_variable(process: psutil.Process, name: str) -> str:
+    """Waits for a value, because the environment of a process is empty during execve."""
+    return wait_until(lambda: process.environ().get(name), f"process {process.pid} has {name}")
+
+
 def wait_for_idle_threads(process: psutil.Process) -> None:
     """Returns once each thread has blocked, so a resumed daemon has answered its heartbeats."""
     with contextlib.suppress(psutil.NoSuchProcess):

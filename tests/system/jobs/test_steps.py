@@ -6,7 +6,7 @@ import signal
 
 import psutil
 import pytest
-from harness import BANYAN, ResidentTree, wait_until
+from harness import BANYAN, ResidentTree, read_variable, wait_until
 
 TREE_OPTIONS = ["--local-nodes", 2, "--ppn", 2]
 TIMEOUT_S = 60
@@ -176,7 +176,7 @@ def test_member_is_retried_after_the_loss_of_a_node(banyan, tmp_path, lost_rank)
         cwd=tmp_path,
         environment=ENVIRONMENT,
     )
-    ranks = sorted(wait_for_pids(tmp_path, 2), key=lambda rank: rank.environ()["BANYAN_RANK"])
+    ranks = sorted(wait_for_pids(tmp_path, 2), key=lambda rank: read_variable(rank, "BANYAN_RANK"))
     ranks[lost_rank].parent().kill()
     assert job.wait_for_exit().assert_success().stdout == "retry\nretry\n"
     assert json.loads((tmp_path / "report").read_text())["attempt_count"] == 2

@@ -7,7 +7,7 @@ import re
 import sys
 
 import pytest
-from harness import BANYAN, BUILD_DIRECTORY, Namespace, ResidentTree, wait_until
+from harness import BANYAN, BUILD_DIRECTORY, Namespace, ResidentTree, read_variable, wait_until
 
 GATED_EXCHANGE = BUILD_DIRECTORY / "tests/programs/gated_exchange"
 
@@ -43,7 +43,7 @@ def test_cold_job_shows_the_rank_that_a_fence_waits_for(banyan, options, tmp_pat
     [tree] = get_trees(banyan, options)
     assert (tree["launcher_pid"], tree["is_resident"]) == (job.process.pid, False)
     assert (tree["live_nodes"], tree["suspect_nodes"]) == (list(range(8)), [])
-    job_id = job.find_rank(0).environ()["BANYAN_JOB_ID"]
+    job_id = read_variable(job.find_rank(0), "BANYAN_JOB_ID")
     assert (tree["jobs"][0]["job_id"], tree["jobs"][0]["phase"]) == (job_id, "running")
     table = run_status(banyan, options).assert_success().stdout
     assert re.search(rf"{job_id} +running +0 +16 +0-7 ", table)

@@ -4,7 +4,7 @@ import json
 
 import psutil
 import pytest
-from harness import BANYAN, ResidentTree, wait_until
+from harness import BANYAN, ResidentTree, read_variable, wait_until
 
 WAIT_FOR_GATE = "until [ -e gate ]; do sleep 0.02; done"
 FAIL_ONCE = '[ "$BANYAN_RETRY_COUNT" != 0 ]'
@@ -110,7 +110,7 @@ def test_job_that_a_user_or_its_time_limit_ends_is_not_retried(tree):
 def test_retry_waits_for_the_ranks_of_a_lost_node(tree):
     script = f"exec 9>lock; flock -n 9 || exit 99; {FAIL_ONCE} || exec sleep 600"
     job = tree.start_command("run", "-n", 1, "--retries", 1, "sh", "-c", script)
-    daemon = psutil.Process(int(job.find_rank(0).environ()["BANYAN_DAEMON_PID"]))
+    daemon = psutil.Process(int(read_variable(job.find_rank(0), "BANYAN_DAEMON_PID")))
     daemon.suspend()
     wait_until(lambda: "retry 1 of 1" in job.read_stderr(), "the node is declared dead")
     tree.run_command("run", "-n", 1, "true").assert_success()

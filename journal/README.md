@@ -7,7 +7,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 
 | Decision | Entries |
 |---|---|
-| Daemons start along a tree, and no rank starts before the node table is committed | [spawn tree](spawn-tree.md), [spare nodes](spare-nodes.md), [bad hosts](bad-hosts.md), [growth](growth.md) |
+| Daemons start along a tree, and no rank starts before the node table is committed | [spawn tree](spawn-tree.md), [spare nodes](spare-nodes.md), [bad hosts](bad-hosts.md), [growth](growth.md), [shortcut](spawn-shortcut.md) |
 | The control tree is a function of the view, so a repair is only a new view | [control tree](control-tree.md) |
 | Deaths are counted in heartbeat rounds, with a derived bound | [detection](failure-detection.md), [the bound](failure-bound.md) |
 | Suspicion creates bounded work at the root | [mass failure](mass-failure.md), [on VMs](mass-failure-on-vms.md) |
@@ -17,7 +17,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | Detached jobs are synced to a store, and a resume needs proof that the old tree has ended | [queue store](queue-store.md) |
 | A fence is two votes, and its data avoids the root | [protocol](fence-protocol.md), [data](fence-data.md), [store](store.md) |
 | A streamed table has one complete copy, on the launcher's host | [stream](stream.md), [backup](fence-backup.md), [automatic streaming](auto-fence.md), [the default](default-fence.md) |
-| Only gateways hold copies, and misses travel in rounds | [cost of a miss](miss-cost.md) |
+| Only gateways hold copies, and misses travel in rounds | [cost of a miss](miss-cost.md), [fewer rounds](get-rounds.md) |
 | Messages have their own routes and flow control | [routes](message-routes.md), [flow control](messaging-flow-control.md) |
 | PMIx programs get banyan's own client | [client](pmix-client.md), [front ends](mpi-front-ends.md) |
 | A session ends with its own process, and a job with its last writer | [program identity](program-identity.md), [job end](job-end.md), [signals](signal-state.md) |

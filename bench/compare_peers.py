@@ -257,8 +257,8 @@ def build_command(
         # Open MPI connects jobs only through TCP, and ignores loopback by default.
         command += ["-x", "OMPI_MCA_btl_tcp_if_include=lo"]
     if job.workload == "spawn" and name.startswith("prrte"):
-        # Children do not inherit --bind-to.
-        command += ["--prtemca", "hwloc_default_binding_policy", "none"]
+        # Otherwise children do not inherit --bind-to.
+        command += ["--prtemca", "rmaps_default_inherit", "1"]
     command += ["-n", str(1 if job.workload == "spawn" else job.rank_count)]
     if job.workload == "true":
         return [*command, "/bin/true"]

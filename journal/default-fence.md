@@ -109,6 +109,9 @@ A million ranks put 2.1 GB, and a node that shares its machine with 31 others ma
 if it fits the other nodes' shares, which a node's fetched values then use. With one node per machine, or with `--store-limit`, the table must fit as before. If all nodes of one machine
 read most of such a table, their gets fail; no design avoids that without sharing memory between the nodes.
 
+16,000 x 8 with values of 16 KB failed on VMs with 64 nodes and 8 GiB each. Its message was lost, but a gateway's copies are 134 MB there and its limit is 85 MB, for which the fence is refused.
+Copies past half of the limit now use the other nodes' shares too. That launch was not repeated.
+
 Records that no reader waited for could take all of that memory, so one `banyan_prefetch` made later gets fail. They now stop at half of it. The rest stays open:
 
 | Idea | Obstacle |

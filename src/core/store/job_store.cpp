@@ -434,30 +434,40 @@ JobStore::Block* JobStore::find_block(const wire::BlockSlice& slice) {
   return block != blocks.end() && block->version == slice.version() ? &*block : nullptr;
 }
 
-JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice) {
+JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice,
+                                                  bool may_overflow) {
   if (slice.node() >= kNodeIndexLimit) return nullptr;
   auto& [blocks, charged_bytes] = logs_[slice.node()];
   const auto position = std::ranges::lower_bound(blocks, slice.version(), {}, &Block::version);
   if (position != blocks.end() && position->version == slice.version()) return &*position;
   if (slice.node() == self_) return nullptr;
   std::optional<RecordRun> run;
+  bool is_in_overflow = false;
   if (is_reserved_block(slice)) {
     run = allocate_reserved_records(slice.block_size(), slice.record_count());
   } else {
-    run = allocate_records(slice.block_size(), slice.record_count());
+    if (may_overflow &&
+        !leaves_half_of_limit(get_charged_bytes(slice.block_size(), slice.record_count()))) {
+      run = allocate_overflow_records(slice.block_size(), slice.record_count());
+    }
+    is_in_overflow = run.has_value();
+    if (!run) run = allocate_records(slice.block_size(), slice.record_count());
   }
   if (!run) return nullptr;
   charged_bytes += get_charged_bytes(run->size, run->record_count);
-  return &*blocks.insert(position, {slice.version(), run->segment_offset, slice.block_size(), 0,
-                                    slice.record_count()});
+  return &*blocks.insert(position, {.version = slice.version(),
+                                    .segment_offset = run->segment_offset,
+                                    .size = slice.block_size(),
+                                    .record_count = slice.record_count(),
+                                    .is_in_overflow = is_in_overflow});
 }
 
 std::optional<std::vector<StoredSlice>> JobStore::store_slices(
-    std::span<const wire::BlockSlice> slices, ByteSpan data) {
+    std::span<const wire::BlockSlice> slices, ByteSpan data, bool may_overflow) {
   std::vector<StoredSlice> stored_slices;
   stored_slices.reserve(slices.size());
   for (const wire::BlockSlice& slice : slices) {
-    Block* block = find_or_allocate_block(slice);
+    Block* block = find_or_allocate_block(slice, may_overflow);
     if (block == nullptr || slice.block_size() != block->size || slice.size() > data.size() ||
         slice.offset() > block->stored_size || slice.size() > block->size - slice.offset()) {
       return std::nullopt;

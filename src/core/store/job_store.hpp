@@ -79,6 +79,10 @@ class JobStore {
   size_t get_limit_bytes() const;
   size_t get_reserved_bytes() const { return reserved_bytes_; }
   size_t get_free_bytes() const { return get_limit_bytes() - reserved_bytes_; }
+  // Without a reservation, half of the limit is kept for local puts, gets and later fences.
+  bool leaves_half_of_limit(size_t byte_count) const {
+    return reserved_bytes_ + 2 * byte_count <= get_free_bytes();
+  }
   size_t get_free_headroom_bytes() const;
   size_t get_free_overflow_bytes() const {
     return segment_->get_overflow_bytes() - overflow_bytes_;
@@ -130,9 +134,10 @@ class JobStore {
   size_t reserve_speculative_bytes(size_t byte_count);
   bool preallocate_extent(size_t end_offset) { return segment_->preallocate_extent(end_offset); }
   // Stores slices whose bytes are concatenated in `data`, except the parts that it already holds.
-  // Returns nullopt if they would pass the limit, leave a gap or are malformed.
+  // Returns nullopt if they would pass the limit, leave a gap or are malformed. With
+  // may_overflow, unreserved blocks that would leave less than half of the limit use the overflow.
   std::optional<std::vector<StoredSlice>> store_slices(std::span<const wire::BlockSlice> slices,
-                                                       ByteSpan data);
+                                                       ByteSpan data, bool may_overflow = false);
   // Makes the block of `slice` visible to readers, if it is complete.
   void publish_block(const wire::BlockSlice& slice);
 
@@ -200,7 +205,7 @@ class JobStore {
   IndexSet select_lacking_nodes(uint64_t version) const;
   // Takes the space from reserved_block_bytes_, as far as that suffices.
   std::optional<RecordRun> allocate_reserved_records(size_t size, uint32_t record_count);
-  Block* find_or_allocate_block(const wire::BlockSlice& slice);
+  Block* find_or_allocate_block(const wire::BlockSlice& slice, bool may_overflow);
   // Calls visit(const Record&, size_t segment_offset) up to the first malformed record.
   template <typename Visit>
   void visit_records(const RecordRun& run, Visit visit) const;

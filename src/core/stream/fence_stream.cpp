@@ -19,11 +19,6 @@ constexpr size_t kCacheCheckBytes = size_t{1} << 20;
 // A longer time without a chunk shows a paused peer, and not the speed of the network.
 constexpr Duration kMaxCountedCopyGap = std::chrono::milliseconds(250);
 
-// Without a reservation, half of the limit is kept for local gets and later fences.
-bool leaves_half_of_limit(const JobStore& store, size_t byte_count) {
-  return store.get_reserved_bytes() + 2 * byte_count <= store.get_free_bytes();
-}
-
 Channel select_fetch_channel(BlockExchange& exchange, const StreamPlan& plan) {
   const Channel channel = exchange.select_channel(plan.id.job_id, plan.nodes);
   return channel == Channel::kBulk ? Channel::kFetch : channel;
@@ -318,7 +313,7 @@ bool FenceStream::can_cache_bytes(size_t byte_count) const {
   if (plan_.can_store_table) return byte_count <= store.get_free_headroom_bytes();
   const Segment& segment = store.get_segment();
   const size_t overflow_bytes = segment.get_overflow_bytes();
-  if (!leaves_half_of_limit(store, byte_count) &&
+  if (!store.leaves_half_of_limit(byte_count) &&
       byte_count + overflow_bytes / 2 > store.get_free_overflow_bytes()) {
     return false;
   }
@@ -336,7 +331,7 @@ std::optional<RecordRun> FenceStream::allocate_records(size_t size, uint32_t rec
   JobStore& store = services_.store;
   if (plan_.can_store_table) return store.allocate_headroom_records(size, record_count);
   const size_t byte_count = JobStore::get_charged_bytes(size, record_count);
-  if (store.get_free_overflow_bytes() >= byte_count && !leaves_half_of_limit(store, byte_count)) {
+  if (store.get_free_overflow_bytes() >= byte_count && !store.leaves_half_of_limit(byte_count)) {
     return store.allocate_overflow_records(size, record_count);
   }
   return store.allocate_records(size, record_count);

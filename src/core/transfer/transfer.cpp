@@ -97,7 +97,9 @@ Transfer::Events Transfer::handle_chunk(NodeIndex sender, const wire::TransferCh
     store_.expect_bytes(size_t{incomplete_count_} * sample.slice_count() *
                         sample.mean_slice_size());
   }
-  const auto slices = store_.store_slices(chunk.slices, data);
+  // A gateway's copies of a stream stand for its whole group, and so may exceed its own share.
+  const auto slices =
+      store_.store_slices(chunk.slices, data, /*may_overflow=*/is_background_stopped_);
   if (!slices) {
     is_limit_exceeded_ = true;
     return events;

@@ -115,6 +115,15 @@ TEST_F(DefaultFenceTest, TablePastTheLimitStreamsOnlyIfEveryValueIsReadable) {
   run_fence(all_ranks_);
 }
 
+TEST_F(DefaultFenceTest, CopiesPastTheLimitUseTheOverflow) {
+  overflow_bytes_ = 80 * kNodeBytes;
+  run_wireup(1, kHolderCount / 2 * kNodeBytes);
+  expect_reads(IndexSet({0, 4}), all_ranks_);
+  put_value(0, kNodeBytes, "second");
+  run_fence(all_ranks_);
+  expect_reads(all_ranks_, IndexSet({0, 1}), "second");
+}
+
 TEST(DemandMeterTest, ExpectedAndSharedMissesCostLess) {
   constexpr uint32_t kReaderCount = 64;
   const auto compute_cost = [](uint64_t expected_count, bool are_misses_shared) {

@@ -69,6 +69,26 @@ With 16,000 members and 500 concurrent commands, the last build gave 2,046 to 2,
 two forks (relay and log sync), page faults, option parsing, and copies of 2,000 host names. The root takes 0.6 ms, which alone allows 1,700; its largest part is sending those names, 48 KB.
 The next design is one command that submits many different jobs, or a description without the hosts when the tree file has them.
 
+**Second design: a command whose cost depends little on the tree.** The root sends the hosts as runs (`encode_host_list`), and the command copies them less often.
+A command also waits 0.4 s for a root that has accepted its connection. Before, it parsed the tree file's nodes and opened TLS links after 0.1 s, which made a busy root's machine busier.
+The three changes were measured together: 4,000 commands at 2,000 nodes, on 32 idle but slower cores than above, in three alternating runs.
+
+| Concurrent commands | Per second, before | After | CPU time of the command, ms, before | After | Of the root, us, before | After |
+|---|---|---|---|---|---|---|
+| 200 | 650 to 740 | 762 to 869 | 10.3 to 11.5 | 9.0 to 9.6 | 592 to 669 | 554 to 590 |
+| 500 | 695 to 840 | 787 to 944 | 12.8 to 16.0 | 9.8 to 11.4 | 596 to 665 | 562 to 627 |
+| 1,000 | 698 to 830 | 782 to 868 | 15.4 to 18.7 | 12.0 to 13.3 | 602 to 704 | 611 to 625 |
+
+That is 5 to 18% by the medians, and **the goal is missed**. The guess that the names were the root's largest part was wrong: they were under a tenth. A local command makes no TLS handshake.
+2,000 per second leave 16 ms of the machine and 0.5 ms of the root per command, and it takes 24 and 0.56.
+
+| What remains | Measurement |
+|---|---|
+| The root's main thread | On 22 loaded CPUs it ran for 0.6 ms per command and waited 0.9 ms for a CPU, which together were 85% of the wall time. Of its samples, 17% wake commands and 16% are in `malloc`. |
+| Three processes per command | On a tree of 2 nodes a command takes 6.6 ms and 479 page faults; `banyan --version` takes 2.5 ms and 249. Relocating the static PIE is 12% of the samples, and the two forks 7%. |
+
+No further tuning of one process per job reaches the goal. One command that reads many different jobs would, as members do; it was not built.
+
 **A node without a job** still spends 2.4 us on each, or 0.5% of a core at the full rate.
 
 **A new root** needs 0.5 s to load 32,000 entries, as before (0.40 to 0.47 s then, 0.49 to 0.52 s now with the queue store; three crashes each, on loaded CPUs). That limits the queue to 16,384 jobs.

@@ -20,7 +20,7 @@ Only the last column was built; the others were rejected on paper.
 | Finding added nodes | Rewriting the tree file, which loses the root's lock on it and leaves copies behind | `FILE.nodes`, written before the daemons get their table. The protocol serializes the writers. Connected clients are told. |
 | The reserve | A record per released spare | The highest live nodes beyond the regular size. Drains release none: a `resume` would take a node from jobs that were accepted for it. |
 
-The price of new indexes: a tree can number 16,384 nodes in its life, and the table grows by 10 bytes per join, or 38 on a host with one address of its own.
+The price of new indexes is a [limit on the nodes in a tree's life](#more-indexes-than-nodes).
 
 ## Safety arguments that are easy to get wrong
 
@@ -50,10 +50,69 @@ All on one machine, beside other work. No join has been timed across real hosts.
 | Simulator: `admission-joins`, `join-partition`, `join-churn` | 3,000, 6,000 and 36 schedules without a failure |
 | `bench/soak.py` for 600 s with `--node-lifetime 40 --resume-interval 200` | 12 nodes, 2,160 members, 34 node faults, 14 root faults, 2 resumes, no violation |
 
-## Open
+## More indexes than nodes
 
-- **The log's rule about the earlier quorum has no test.** The simulator catches four of five mutations of the rules above. With `{summary.voter_end}` alone
-  in `log_replicator.cpp`, `join-partition` passed 3,000 schedules, so that mutation is not in `mutations.toml`.
-- **One tree ended for an unknown reason.** In a second run of deaths and joins, with 8 nodes on the CPUs that a cold launch of 2,000 nodes saturated, a join failed
-  and the tree was then not running. Its event log was in a temporary directory and is lost. The soak's tree on the same CPUs survived,
-  and so did a repetition for 70 s on one CPU with 600 busy processes.
+The limit of 16,384 counted dead nodes, so a tree of 16,000 could not take back 400 hosts, and a daemon grew by 0.2 KiB per join.
+
+| Option | Verdict |
+|---|---|
+| Reuse an index for the same host, with a generation | Rejected on paper again. Over 70 files read the dead set, and the elections, the log's voters, relayed sessions and the data tree's version rely on its growth. |
+| 2^20 indexes | A term has 32 bits and contains its host's index, which would leave 4,096 elections. |
+| **65,536 indexes, of which 16,384 may be live** | Built. A tree of 16,000 takes back 49,000 hosts, and has 65,535 elections. |
+| Each daemon drops an entry when its node dies | The nodes of a running job derive plans from the machine indexes of its dead nodes too, and must agree. |
+| **A join lists the dead nodes that no running job has, and the table omits them** | Built. Node 0 stays, because its incarnation names the lock on the tree file. |
+
+Two things had been sized by indexes, and now follow the live nodes: the sectors of a search, and the turns of a path search. The evenly spread hosts of a successor
+still follow indexes, so after heavy churn they are fewer; the search widens after 3 s.
+
+A joining node takes omitted nodes for live until its first view, and crashed when it signed an exit report for one. Four system tests found that; the simulator has no exit reports.
+
+| Private memory in KiB, on loaded CPUs | Samples |
+|---|---|
+| Node 0, every 600 of 3,000 joins at 20 nodes; before | 1,532, 2,204, 2,284, 2,444, 2,580 |
+| The same, after | 1,424, 1,932, 1,968, 2,032, 2,052 |
+| The root in that run | 5,636, 6,924, 7,556, 7,628, 7,108 |
+| Node 0, every 3,360 of 16,800 nodes that join 40 at a time, at 83 nodes | 2,112, 2,460, 3,128, 3,224, 3,224 |
+| The root in that run | 12,160, 12,360, 13,804, 18,216, 17,308 |
+
+The early growth is the replicated log, which fills its slack of 1 MiB. A dump of node 0's heap after 14,000 nodes had no chunk size with more than 1,600 instances.
+**The root is not flat:** it keeps a name and counters per index, and copies them for `status`, which makes about 0.4 KiB.
+
+## Exclusions and refusals
+
+- `--exclude` was a set of indexes, extended by rules for returning hosts and translated at a resume. It missed any host that the tree lacked at that moment. The names replace both rules.
+- Each death restarted the one timer of deferred refusals. Each job now keeps the time that the death which made it too large has set.
+- The log's rule about the earlier quorum has `PromotionTest`. The simulator never caught its mutation.
+
+## The whole soak
+
+`bench/soak.py run --local-nodes 12 --duration 1800 --fault-delay 30 --fault-interval 30 --node-lifetime 40 --resume-interval 200`, on two shared CPUs.
+
+| Run | Members | Node faults | Root faults | Resumes | Violations |
+|---|---|---|---|---|---|
+| First | 4,920 | 117 | 27 | 7 | the tree ended after 12 minutes |
+| With the limit below | 13,488 | 188 | 39 | 8 | none |
+SOAK3
+
+The first was the script's fault. Faults that had become due during a freeze came once a second, oldest node first, and the oldest hosts the root. An election took 0.8 s,
+so no root lived to commit a death, and after 7 of 12 nodes the tree ended with "half of the nodes were lost with the root", as documented. The resume restored all 40 jobs.
+The script now fails a node only while over half of them remain.
+
+## A tree that ended on saturated CPUs
+
+With 8 nodes on the CPUs that a cold launch of 2,000 nodes saturated, a join once failed, and the tree was then not running. Its log was lost. Attempts, all with 8 nodes:
+
+| Load | Faults | Result |
+|---|---|---|
+| 280 launching nodes, or 1,400 or 1,500 busy sessions, on one CPU | deaths and joins | 3 of 3 trees survive, with stalls of the root of up to 14 s |
+| 300 to 1,500 busy sessions | the root is killed | 7 of 7 survive, one with 2 nodes; candidates replace each other for up to 30 s |
+| None | deaths, joins and random pauses of up to 3.3 s | 3 of 3 survive 407 joins and 87 elections |
+| A wireup of 2,000 x 2 on 3 or 4 CPUs | deaths and joins | **In 2 of 2 runs a join fails:** the new daemon is silent for 9 to 20 s, and is declared dead. The tree survives. |
+| The same | the root is killed | **One of 2 trees ends.** The machine was also out of memory during that run. |
+
+In that log, five nodes started candidates. The elected root declared three of those and one other dead, its own host among them, and lost its quorum. The next root found too few logs.
+A candidate shared its host's session, and the kernel makes a session wait in proportion to the CPU time that it has used, so starting one probably silenced the host.
+That fits the original observation, but is no proof of its cause.
+
+A successor now has its own session. Its gain was not measured, because the end could not be repeated. **Open:** the root counts its own wait for a CPU, but not that of a
+node (`starved_node_is_declared_dead`). It could read the state of a silent daemon on its own machine, but on other machines the 10 s leave no room.

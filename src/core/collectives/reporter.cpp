@@ -28,6 +28,13 @@ Reporter::Reporter(Mesh& mesh, Announcer& announcer)
   mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
     resend_reports(Lane::kEvents);
     if (!newly_dead_nodes.empty()) resend_reports(Lane::kOutput);
+    if (!mesh_.is_root()) return;
+    for (const NodeIndex node : newly_dead_nodes.to_vector()) {
+      for (LaneState& state : lanes_) {
+        state.handled_sequences.erase(node);
+        state.origins_to_acknowledge.erase(node);
+      }
+    }
   });
 }
 

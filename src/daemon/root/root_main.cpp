@@ -460,7 +460,12 @@ class RootProcess {
             .collect_status = std::bind_front(&RootProcess::collect_status, this),
             .read_event_log = std::bind_front(&RootProcess::read_event_log, this),
             .set_event_hosts = std::bind_front(&EventLogWriter::set_hosts, &process_.event_log),
-            .request_joins = std::bind_front(&MonitorThread::request_joins, &process_.monitor),
+            .request_joins =
+                [this](const Joins& joins) {
+                  process_.monitor.request_joins(joins);
+                  // The vectors by node grow with each join, so they never fit their old chunks.
+                  if (joins.joining_nodes.empty()) os::release_free_memory();
+                },
             .tree_options = tree_options_,
             .root_host = asio::ip::host_name(),
             .max_link_count = get_max_client_count(),

@@ -60,6 +60,8 @@ bool has_descriptors_for_load(size_t load) {
 
 std::optional<rlimit> get_original_descriptor_limit() { return original_descriptor_limit; }
 
+void release_free_memory() { ::malloc_trim(0); }
+
 void configure_heap() {
   ::mallopt(M_TOP_PAD, 1 << 20);
   ::mallopt(M_MMAP_THRESHOLD, 2 << 20);

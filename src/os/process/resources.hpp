@@ -47,6 +47,8 @@ std::optional<rlimit> get_original_descriptor_limit();
 // each shrink also interrupts the process's other threads and costs page faults later. The
 // first std::bad_alloc releases a reserve, with which the process can report it.
 void configure_heap();
+// Returns the heaps' free pages to the kernel, also those below an allocation.
+void release_free_memory();
 
 // The peak resident set size since execve, or 0 if /proc is not mounted.
 uint64_t get_peak_memory_bytes();

@@ -24,6 +24,8 @@ int main(int argc, char** argv) {
     printf("spawn_ms %.3f\nverified %d ranks\n", 1e3 * (MPI_Wtime() - start_time_s),
            child_count + 1);
   }
+  // MPICH's children could otherwise exit while their parent is still mapping their memory.
+  MPI_Barrier(peers);
   MPI_Comm_disconnect(&peers);
   return MPI_Finalize();
 }

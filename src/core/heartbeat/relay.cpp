@@ -58,6 +58,12 @@ bool Relay::detect_upstream_stall() {
   return has_first_link_stalled_;
 }
 
+bool Relay::has_stalled_link_after(Sequence sequence) const {
+  return std::ranges::any_of(upstream_links_, [&](const auto& entry) {
+    return entry.second.sequence > sequence && context_.transport.is_link_stalled(entry.first);
+  });
+}
+
 void Relay::send_answer() {
   answer_timer_.cancel();
   wire::MembershipAnswerT answer;

@@ -20,6 +20,8 @@ class Relay {
   bool has_upstream_link() const;
   // Whether the link that was first with the newest heartbeat has stalled at one of these calls.
   bool detect_upstream_stall();
+  // Whether a link that has delivered a heartbeat later than `sequence` is stalled.
+  bool has_stalled_link_after(Sequence sequence) const;
 
   // A node that withholds its vote still answers for its descendants.
   void handle_heartbeat(LinkId link, const Heartbeat& heartbeat, const Frame& frame,

@@ -154,13 +154,14 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
 }
 
 // A root that can send but not receive delivers one heartbeat on each established link, at any
-// time, and must not delay its replacement. It has heard neither a quorum nor this node, whose last
-// answer no kernel has acknowledged. The first heartbeat after an outage looks the same.
-bool NodeMembership::shows_root_without_input(const Heartbeat& heartbeat, Relay& relay) const {
-  return heartbeat.phase == Phase::kElected && relay.get_sequence() != 0 &&
+// time, and must not delay its replacement. It has heard neither a quorum nor an answer of this
+// node that no kernel has acknowledged. The first heartbeat after an outage looks the same.
+bool NodeMembership::shows_root_without_input(const Heartbeat& heartbeat,
+                                              const Relay& relay) const {
+  return heartbeat.phase == Phase::kElected &&
          heartbeat.committed_sequence < heartbeat.get_cutoff(kRootTimeout) &&
-         heartbeat.answers.find_sequence(context_.self) < relay.get_sequence() &&
-         context_.get_time() - root_time_ < kBypassTimeout && relay.detect_upstream_stall();
+         context_.get_time() - root_time_ < kBypassTimeout &&
+         relay.has_stalled_link_after(heartbeat.answers.find_sequence(context_.self).value_or(0));
 }
 
 void NodeMembership::follow_root(const Heartbeat& heartbeat, const Frame& frame) {

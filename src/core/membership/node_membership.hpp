@@ -27,7 +27,7 @@ class NodeMembership final : public Membership {
   void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
   void handle_heartbeat(LinkId link, const membership::Heartbeat& heartbeat, const Frame& frame);
   bool shows_root_without_input(const membership::Heartbeat& heartbeat,
-                                membership::Relay& relay) const;
+                                const membership::Relay& relay) const;
   void follow_root(const membership::Heartbeat& heartbeat, const Frame& frame);
   void flush_dial_requests(const Frame& heartbeat_frame, const membership::Relay& relay);
   void handle_answer(const wire::MembershipAnswer& answer, const Frame& frame);

@@ -7,6 +7,10 @@ namespace {
 
 // Each may take 3 H, so further ones cannot keep the 10 s, and would only delay the delivery.
 constexpr uint32_t kMaxUrgentBypassCount = 8;
+// The next view waits one more round for each that many silent nodes.
+constexpr uint32_t kSilentNodesPerRound = 32;
+// With more silent nodes, an overloaded tree would find the new heads starved too.
+constexpr uint32_t kMaxSilentNodeCount = 128;
 
 }  // namespace
 
@@ -91,7 +95,8 @@ Bypasses BypassPolicy::choose_bypasses(const IndexSet& starting_nodes, bool is_o
       find_silent_nodes(is_urgent ? kSuspicionTimeout + kHeartbeatInterval : kBypassTimeout);
   const IndexSet& old_nodes = context_.view.bypassed_nodes;
   bypass_sequences_.raise_nodes(old_nodes & silent_nodes, state_.sequence);
-  const bool is_change_due = round >= next_change_round_ && !is_overloaded;
+  const bool is_change_due =
+      round >= next_change_round_ && !(is_overloaded && silent_nodes.size() > kMaxSilentNodeCount);
   if (round < flat_end_round_ || !(is_urgent || is_change_due)) return get_bypasses();
 
   Bypasses bypasses = get_bypasses();
@@ -105,7 +110,10 @@ Bypasses BypassPolicy::choose_bypasses(const IndexSet& starting_nodes, bool is_o
     bypasses.is_flat = should_flatten_tree();
   }
   bypass_sequences_.raise_nodes(bypasses.nodes - old_nodes, state_.sequence);
-  if (bypasses != get_bypasses()) next_change_round_ = round + to_rounds(kBypassTimeout);
+  if (bypasses != get_bypasses()) {
+    next_change_round_ = round + std::min<Round>(1 + silent_nodes.size() / kSilentNodesPerRound,
+                                                 to_rounds(kBypassTimeout));
+  }
   return bypasses;
 }
 

@@ -2,8 +2,8 @@
 //
 // A silent node with a responsive descendant is bypassed, and is restored later. A view restarts
 // all votes and resends all unacknowledged frames, so views that follow faster than the tree can
-// be crossed stop every job. They are therefore kBypassTimeout apart, and an overloaded tree, whose
-// silent nodes return by themselves, gets none.
+// be crossed stop every job. They are therefore up to kBypassTimeout apart, the further the more
+// nodes are silent, and an overloaded tree with many of those gets none.
 //
 // The exception is an overdue death, that is one older than the failure timeout and possibly
 // undelivered. A bypassed node's replacement can fail too, any number of times, so a bypass then

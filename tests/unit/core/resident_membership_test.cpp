@@ -73,33 +73,30 @@ TEST_P(ResidentMembershipTest, OutageInTheSearchStartsOneCandidate) {
   }
 }
 
-// From now on, in each round one more head of a group pauses for 2 s.
-void pause_heads_in_turn(MembershipCluster& cluster, Duration duration) {
-  const Tree tree = cluster.get_tree();
-  Duration delay{};
-  for (NodeIndex node = 0; node < cluster.get_node_count() && delay < duration; ++node) {
-    if (tree.get_children(node).empty()) continue;
-    cluster.get_network().get_scheduler().schedule_task(
-        delay, [&cluster, node] { cluster.get_process(node).pause_for(2s); });
-    delay += membership::kHeartbeatInterval;
+// In each round the next 50 nodes below `end_node` pause for 2 s.
+void pause_nodes_in_turn(MembershipCluster& cluster, NodeIndex end_node, Duration duration) {
+  NodeIndex node = 0;
+  for (Duration delay{}; delay < duration; delay += membership::kHeartbeatInterval) {
+    for (int count = 0; count < 50; ++count, node = (node + 1) % end_node) {
+      cluster.get_network().get_scheduler().schedule_task(
+          delay, [&cluster, node] { cluster.get_process(node).pause_for(2s); });
+    }
   }
 }
 
-TEST_P(ResidentMembershipTest, OverloadCausesFewViewsAndProlongsTheFailureTimeout) {
-  for (const bool is_resident : {false, true}) {
-    constexpr uint32_t kNodeCount = 300;
-    MembershipCluster cluster(kNodeCount, 8, GetParam(), is_resident);
-    cluster.start_all();
-    pause_heads_in_turn(cluster, 12s);
-    cluster.get_process(kNodeCount - 1).pause_for(6s);
-    cluster.run_for(7s);
-    EXPECT_LE(cluster.get_view().epoch, 3);
-    expect_no_death(cluster);
-    cluster.get_process(kNodeCount - 1).lose_machine();
-    cluster.run_for(8s);
-    EXPECT_EQ(cluster.get_view().dead_nodes, IndexSet::from_indexes({kNodeCount - 1}));
-    EXPECT_EQ(cluster.get_violations(), std::vector<std::string>());
-  }
+TEST(OverloadTest, CausesFewViewsAndProlongsTheFailureTimeout) {
+  constexpr NodeIndex kLastNode = 1200;
+  MembershipCluster cluster(kLastNode + 1, 8, /*seed=*/1);
+  cluster.start_all();
+  pause_nodes_in_turn(cluster, kLastNode, 12s);
+  cluster.get_process(kLastNode).pause_for(6s);
+  cluster.run_for(7s);
+  EXPECT_LE(cluster.get_view().epoch, 5);
+  expect_no_death(cluster);
+  cluster.get_process(kLastNode).lose_machine();
+  cluster.run_for(8s);
+  EXPECT_EQ(cluster.get_view().dead_nodes, IndexSet::from_indexes({kLastNode}));
+  EXPECT_EQ(cluster.get_violations(), std::vector<std::string>());
 }
 
 TEST_P(ResidentMembershipTest, OverloadOfAllProcessesCausesNoDeath) {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "os/process/environment.hpp"
 #include "pmi/job_name.hpp"
 #include "pmi/spawn_info.hpp"
 
@@ -51,6 +52,18 @@ void spawn_job(JobContext& context, const wire::pmi::SpawnJobT& message,
       completion({});
     }
   });
+}
+
+wire::NameRequestT add_parent_as_peer(const wire::JobSpecT& spec, wire::NameRequestT request) {
+  if (!spec.child || request.operation != wire::NameOperation::Lookup || request.keys.size() != 1) {
+    return request;
+  }
+  const auto port = os::find_variable(spec.programs.front()->environment, "OMPI_PARENT_PORT");
+  if (port && request.keys.front().starts_with(std::string(*port) + ':')) {
+    request.peer_job_id = spec.child->parent_run_id;
+    request.peer_rank = spec.child->parent_rank;
+  }
+  return request;
 }
 
 }  // namespace banyan::pmi

@@ -251,7 +251,8 @@ void JobCoordinator::record_child_result(const Run& run, Run& parent,
                                          const wire::JobFinishedT& result) {
   Run& owner = runs_.at(get_owner_id(run.job));
   const wire::JobSpecT& spec = run.job.spec;
-  parent.family.has_surviving_child |= result.has_started && has_survivors(run);
+  parent.family.has_surviving_child |=
+      result.has_started && !run.family.is_withdrawn && has_survivors(run);
   owner.result.child_cpu_time_us += result.cpu_time_us;
   for (const std::string& warning : result.warnings) {
     owner.warnings.add_line(add_child_name(spec, warning));

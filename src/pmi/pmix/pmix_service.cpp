@@ -123,7 +123,8 @@ void PmixService::add_tree_request_handlers() {
   });
   dispatcher_.add_handler<AccessNamesT>([this](const Peer& peer, const auto& request) {
     if (!commits_.contains(request.rank)) return;
-    context_.access_names(request.rank, *request.request,
+    context_.access_names(request.rank,
+                          add_parent_as_peer(context_.get_job().spec, *request.request),
                           [peer, id = request.request_id](const wire::NameResponseT& names) {
                             complete_request(peer, id, {}, encode_frame(make_frame(names)));
                           });

@@ -75,3 +75,22 @@ def test_node_loss_before_the_connection_ends_both_jobs(mpi, program, policy):
     assert result.exit_status != 0
     assert "localhost (node 1) with ranks 1-2" in result.stderr
     assert "sum" not in result.stdout
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("program", ["openmpi5"], indirect=True)
+def test_death_of_the_requester_before_the_connection_ends_the_child(mpi, program, tmp_path):
+    # The child is MPI_Comm_spawn's argv[0], and kills its parent before it calls MPI_Init.
+    wrapper = tmp_path / "wrapper"
+    wrapper.write_text(
+        "#!/bin/bash\n"
+        'if [ -z "$OMPI_PARENT_PORT" ]; then\n'
+        f'  echo $$ > {tmp_path}/pid; exec -a "$0" {program} "$@"\n'
+        "fi\n"
+        f'kill -9 $(cat {tmp_path}/pid); exec {program} "$@"\n'
+    )
+    wrapper.chmod(0o700)
+    job = mpi.start_job("--with-ft=ulfm", "-n", 1, wrapper, "quiet", 1)
+    result = job.wait_for_exit(TIMEOUT_S)
+    assert result.exit_status != 0
+    assert "rank 0 on localhost (node 0) was killed by signal 9" in result.stderr

@@ -140,6 +140,27 @@ def test_signals_reach_a_child_that_outlives_its_parent(banyan, signal_number, e
     assert (result.exit_status, result.stdout) == (expected_status, 3 * "ready\n" + "signalled\n")
 
 
+def test_loss_of_all_parent_ranks_ends_the_child(banyan):
+    request = spawn(1, "exec sleep 600")
+    script = f"{spawn(1, 'true')} && {request} && kill -9 $BANYAN_DAEMON_PID; sleep 600"
+    job = banyan.start_job("--local-nodes=3", "--ppn=1", "-n", 1, "sh", "-c", script)
+    job.wait_for_exit(TIMEOUT_S).assert_failure(125, "lost localhost (node 0) with rank 0")
+
+
+@pytest.mark.release_only
+def test_child_that_is_killed_with_its_requester_is_no_survivor(banyan, tmp_path):
+    # The requester's daemon is stopped before the child starts, so it never delivers the result.
+    prolog = tmp_path / "prolog"
+    prolog.write_text('#!/bin/sh\n[ -z "$PMI_SPAWNED" ] || kill -STOP $(cat daemon_pid)\n')
+    prolog.chmod(0o700)
+    script = f"echo $BANYAN_DAEMON_PID > daemon_pid; {spawn(1, 'echo ready; exec sleep 600')}"
+    options = ("--local-nodes=2", "--ppn=1", "--on-failure=tolerate", f"--task-prolog={prolog}")
+    job = banyan.start_job(*options, "-n", 1, "sh", "-c", script, cwd=tmp_path)
+    job.wait_for_output("ready", timeout_s=TIMEOUT_S)
+    psutil.Process(int((tmp_path / "daemon_pid").read_text())).kill()
+    job.wait_for_exit(TIMEOUT_S).assert_failure(125, "lost localhost (node 0) with rank 0")
+
+
 def test_time_limit_ends_a_child_after_its_parent_has_succeeded(banyan):
     script = spawn(1, "exec sleep 600") + " || sleep 600"
     banyan.run_job("--time-limit=2", "-n", 1, "sh", "-c", script).assert_failure(124, "time limit")
@@ -251,7 +272,9 @@ def test_child_passes_a_queued_job_and_ends_with_a_kill(banyan, tmp_path):
         ("banyan", "--hosts=a:2,b:3 --spawn=local -n 2", 2),
         ("banyan", "--hosts=a:2,b:3 --spawn=local -n 2 --universe-size 4", 4),
         ("banyan", "--local-nodes=3 --ppn=2 --spare-nodes=1 --on-failure=continue", 4),
-        ("mpiexec.banyan", "-n 1", len(psutil.Process().cpu_affinity())),
+        pytest.param(
+            "mpiexec.banyan", "-n 1", len(psutil.Process().cpu_affinity()), id="mpiexec_default"
+        ),
         ("mpiexec.banyan", "-n 1 -usize 100", 100),
     ],
 )

@@ -110,7 +110,8 @@ if it fits the other nodes' shares, which a node's fetched values then use. With
 read most of such a table, their gets fail; no design avoids that without sharing memory between the nodes.
 
 16,000 x 8 with values of 16 KB failed on VMs with 64 nodes and 8 GiB each. Its message was lost, but a gateway's copies are 134 MB there and its limit is 85 MB, for which the fence is refused.
-Copies past half of the limit now use the other nodes' shares too. That launch was not repeated.
+Copies past half of the limit now use the other nodes' shares too. That launch was not repeated. With 256 local nodes, a mock cgroup and a table of five times a node's limit, the fence was refused before and succeeds now.
+It is no test, because the result depends on the machine's other shared memory: `sysinfo` counts all of it against the cgroup's limit. The vote ignores that memory, so with enough of it a fence succeeds and the first gets fail.
 
 Records that no reader waited for could take all of that memory, so one `banyan_prefetch` made later gets fail. They now stop at half of it. The rest stays open:
 

@@ -86,6 +86,8 @@ after 3.2 to 4.2 s (`crash-ranks-on-most-nodes`, 3 seeds), so the bound does not
 
 ## Open: a cold launch under overload
 
+[starved-machines.md](starved-machines.md#a-cold-launch-of-2000-x-2-on-few-cpus) has the cause.
+
 A cold 2,000 x 2 with a sparse wireup on 6 contended CPUs no longer ends with "the root daemon was silent", and a traced run lost no node in 45 s. But **no such run
 was seen to finish**, within 45 s or within 150 s. The root stalled for at most 1.3 s, and the daemons used 97% of the CPU time, much of it in TLS handshakes and `malloc`.
 The cause is not established. After one SIGTERM, the processes of the longer run remained for about 7 minutes. The launcher no longer kills a root that waits for a CPU,

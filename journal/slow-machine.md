@@ -28,7 +28,7 @@ No promised deadline, workload or seed has changed. Class b lacked CPUs, and cla
 | Test | Class | Cause | Change |
 |---|---|---|---|
 | `test_lost_node_does_not_wait_for_the_wrapper` | c | It killed node 0 between its rank's output and its abort. Without the abort nothing ends the job, which correctly waits for the wrapper; an earlier kill shows that every time | A rank on a third node aborts too. The 15 s remain |
-| `Scenario.wait_for_termination`, so `P4.termination` of all scenarios | c | It counted a stopped rank as running. The fault model stops a rank at the lease's end, and defers the kill by the daemon's wait for a CPU | A rank must be stopped or gone by the same deadline. Only its kill may be later, by the measured wait of the daemon's threads other than the main one. That total also includes waits before the lease, so it is an upper bound |
+| `Scenario.wait_for_termination`, so `P4.termination` of all scenarios | c | It counted a stopped rank as running. The fault model stops a rank at the lease's end, and defers the kill by the daemon's wait for a CPU | A rank must be stopped or gone by the same deadline. Only its kill may be later, by the measured wait of the daemon's threads other than the main one. That total also includes waits before the lease, so it is an upper bound. Without the tool it was at most 0.1 s, and 0.63 s under TSan |
 | `test_repeated_pauses`, `test_repeated_pauses_outlast_no_lease`, `test_pauses_of_3_s_cause_no_death` | c | The fault model requires an answer between two pauses, and they slept 0.1 to 0.5 s | The same gap, but not before each thread of the daemon has run and blocked |
 | `stall_threads` in `test_mpi_protocols.py` | c | psutil sorts thread ids as strings. With process 9941 it waited for the main thread before the others, for ever | The main thread is reaped last |
 | `test_interior_daemon_fails_before_the_commit[frozen]` | c | The warning comes 4 s after the last daemon's start, and names a daemon that has been silent for 3 s. So the freeze had 1 s | One more daemon starts after the freeze |
@@ -48,18 +48,20 @@ The missed deadlines of `test_detection_bound.py` and the failover scenarios, an
 
 ## Runs
 
-All under the tool at 60%, once each, while other work ran on the machine. The failures are those of the tables above, and each of those tests passed after its change.
+All under the tool at 60%, once each, while other work ran on the machine. The failures are those of the tables above, and each of those tests passed after its change. There were two more.
+Two cases of `test_survivors_read_every_value` took 10.0 and 11.8 s on 4 CPUs; that file passed later on 5, after changes to the fence. And a new case of `test_universe_size` had the CPU count in its id, so the runner could not find it.
 
 | Tests | Build | CPUs |
 |---|---|---|
 | `tests/system`, except about 35 tasks that a relink disturbed | release | as on a fast machine |
 | `tests/reproducers` | release | as on a fast machine |
 | `tests/promises`, all that run under a sanitizer | TSan | 8 or 5 |
-| `test_detection_bound.py`, `test_repeated_outages.py`, `test_default_fence.py`, and a part of the random schedules | release | as on a fast machine, or at most 5 |
+| `test_detection_bound.py`, `test_repeated_outages.py`, `test_default_fence.py`, the flood and feature scenarios, and a part of the random schedules and failover scenarios | release | as on a fast machine, or at most 5 |
 | Most of `tests/system/{jobs,launch}`, and a small part of `resident` | TSan | at most 2 |
+| Unit tests outside virtual time, as of that commit | release and TSan | 4 |
 | The tests added since that commit | release and TSan | at most 2 |
 
-Not run: ASan, for which the slower TSan stood in; the unit tests; `tests/system/library` and the older tests of `mpi` under a sanitizer; the release cases of `test_scenarios.py` and `test_failover_scenarios.py`.
+Not run: ASan, for which the slower TSan stood in; `tests/system/library` and the older tests of `mpi` under a sanitizer; most release cases of `test_scenarios.py` and `test_failover_scenarios.py`.
 `extreme_overload_ends_resident_tree` has the least margin. On 3 such CPUs it passed once, and failed once while the machine was out of memory.
 
 ## Not done

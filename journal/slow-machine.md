@@ -49,7 +49,7 @@ The missed deadlines of `test_detection_bound.py` and the failover scenarios, an
 ## Runs
 
 All under the tool at 60%, once each, while other work ran on the machine. The failures are those of the tables above, and each of those tests passed after its change. There were two more.
-Two cases of `test_survivors_read_every_value` took 10.0 and 11.8 s on 4 CPUs; that file passed later on 5, after changes to the fence. And a new case of `test_universe_size` had the CPU count in its id, so the runner could not find it.
+Two cases of `test_survivors_read_every_value` took 10.0 and 11.8 s on 4 CPUs; they passed later on 5, after changes to the fence. And a new case of `test_universe_size` had the CPU count in its id, so the runner could not find it.
 
 | Tests | Build | CPUs |
 |---|---|---|

@@ -31,7 +31,8 @@ void DialWindow::dial_queued_nodes(Machine& machine) {
   const TimePoint now = context_.get_time();
   if (machine.dials.size() == kMaxUnansweredDialCount) {
     std::erase_if(machine.dials, [&](const Dial& dial) {
-      return dial.time <= now - kHeartbeatInterval || !context_.transport.is_link_stalled(dial.link);
+      return dial.time <= now - kHeartbeatInterval ||
+             !context_.transport.is_link_stalled(dial.link);
     });
   }
   for (; !machine.queued_nodes.empty() && machine.dials.size() < kMaxUnansweredDialCount;

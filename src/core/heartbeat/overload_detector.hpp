@@ -24,6 +24,7 @@ class OverloadDetector {
     return_rounds_[last_round] = round;
     if (return_rounds_.size() < kMinSilenceCount) return;
     std::vector<Round> rounds;
+    rounds.reserve(return_rounds_.size());
     for (const auto& entry : return_rounds_) rounds.push_back(entry.second);
     std::ranges::sort(rounds, std::greater());
     overload_round_ = rounds[kMinSilenceCount - 1];

@@ -96,7 +96,7 @@ Bypasses BypassPolicy::choose_bypasses(const IndexSet& starting_nodes, bool is_o
   const IndexSet& old_nodes = context_.view.bypassed_nodes;
   bypass_sequences_.raise_nodes(old_nodes & silent_nodes, state_.sequence);
   const bool is_change_due =
-      round >= next_change_round_ && !(is_overloaded && silent_nodes.size() > kMaxSilentNodeCount);
+      round >= next_change_round_ && (!is_overloaded || silent_nodes.size() <= kMaxSilentNodeCount);
   if (round < flat_end_round_ || !(is_urgent || is_change_due)) return get_bypasses();
 
   Bypasses bypasses = get_bypasses();
@@ -119,8 +119,9 @@ Bypasses BypassPolicy::choose_bypasses(const IndexSet& starting_nodes, bool is_o
 
 Bypasses BypassPolicy::inherit_bypasses() {
   bypass_sequences_.raise_nodes(context_.view.bypassed_nodes, state_.sequence);
-  if (context_.view.is_flat)
+  if (context_.view.is_flat) {
     flat_end_round_ = get_round(state_.sequence) + to_rounds(kRestoreDelay);
+  }
   return {context_.view.bypassed_nodes, should_flatten_tree() || context_.view.is_flat};
 }
 

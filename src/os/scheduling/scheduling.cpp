@@ -20,8 +20,8 @@ void limit_session_share(uint32_t machine_node_count) {
   constexpr double kWeightPerNiceLevel = 1.25;
   if (machine_node_count <= kSessionCount || ::geteuid() != 0 || find_rank_thread_limit()) return;
   int nice_value = 0;
-  for (double count = kSessionCount; count < machine_node_count; count *= kWeightPerNiceLevel) {
-    ++nice_value;
+  for (double count = kSessionCount; count < machine_node_count; ++nice_value) {
+    count *= kWeightPerNiceLevel;
   }
   if (const FileDescriptor file{::open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC)}) {
     ::dprintf(file.get(), "%d", std::min(nice_value, PRIO_MAX - 1));

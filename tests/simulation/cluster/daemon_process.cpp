@@ -39,8 +39,11 @@ class SimulatedDaemon final : public DaemonProcess {
 
   void enforce_lease(TimePoint expiry_time) {
     watchdog_timer_.start(expiry_time + kill_delay_ - process_.get_time(), [this, expiry_time] {
-      if (process_.get_time() < expiry_time + kill_delay_) return enforce_lease(expiry_time);
-      exit_process("its watchdog enforced the lease");
+      if (process_.get_time() < expiry_time + kill_delay_) {
+        enforce_lease(expiry_time);
+      } else {
+        exit_process("its watchdog enforced the lease");
+      }
     });
   }
 

@@ -134,7 +134,9 @@ uint32_t NodeTable::get_machine_index(NodeIndex node) const {
 
 std::optional<NodeIndex> NodeTable::find_node(uint64_t incarnation) const {
   for (const wire::PrefixRun& run : as_span(*columns_->prefix_runs())) {
-    const uint64_t offset = get_incarnation_prefix(incarnation) - run.first_prefix();
+    // The subtraction wraps around as the prefixes do.
+    const uint64_t offset =
+        get_incarnation_prefix(incarnation - make_incarnation(run.first_prefix(), 0));
     if (offset >= root_entry_index_ - run.first_entry_index()) continue;
     const auto index = static_cast<uint32_t>(run.first_entry_index() + offset);
     if (get_incarnation(index) != incarnation) continue;

@@ -327,7 +327,7 @@ int PMI_Spawn_multiple(int count, const char* commands[], const char** arguments
                        const int max_process_counts[], const int info_counts[],
                        const PMI_keyval_t* infos[], int preput_count, const PMI_keyval_t preputs[],
                        int errors[]) {
-  return call_locked({commands, max_process_counts}, [&] {
+  return call_locked({static_cast<const void*>(commands), max_process_counts}, [&] {
     const SpawnCall call{count,       commands, arguments,    max_process_counts,
                          info_counts, infos,    preput_count, preputs};
     if (!is_valid_spawn_call(call)) return PMI_ERR_INVALID_ARG;

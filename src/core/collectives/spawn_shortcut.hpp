@@ -1,5 +1,6 @@
 // Repeats the start of a cold tree's first job along the spawn tree, whose links exist already.
-// Those of the control tree are opened at the commit, and the slowest of them would delay all ranks.
+// Those of the control tree are opened at the commit, and the slowest of them would delay all
+// ranks.
 //
 //   down  ShortcutAnnouncement  the tree's first announcement, if it is a JobSpec for all nodes
 //   up    ShortcutVote          ahead of JobPrepared

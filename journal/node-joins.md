@@ -76,7 +76,11 @@ A joining node takes omitted nodes for live until its first view, and crashed wh
 | The root in that run | 12,160, 12,360, 13,804, 18,216, 17,308 |
 
 The early growth is the replicated log, which fills its slack of 1 MiB. A dump of node 0's heap after 14,000 nodes had no chunk size with more than 1,600 instances.
-**The root is not flat:** it keeps a name and counters per index, and copies them for `status`, which makes about 0.4 KiB.
+**The root is not flat:** it keeps a name and counters per index, and copies them for `status`, which makes about 0.5 KiB.
+
+At 283 nodes, with 140 per join, the root even grew by 2.7 KiB per node. Of its heap of 48 MiB, 37 were free: those vectors grow with each join, so they never fit their old chunks.
+The guess that the report sequences of dead nodes pinned the chunks was wrong, since erasing them changed nothing. With `malloc_trim` after a join it grows from 17.0 to 21.6 MB over 8,400 nodes.
+At indexes above 16,384, wireups in both modes, `banyan-traffic`, a failover and a further join were run once, with every value verified.
 
 ## Exclusions and refusals
 
@@ -92,11 +96,11 @@ The early growth is the replicated log, which fills its slack of 1 MiB. A dump o
 |---|---|---|---|---|---|
 | First | 4,920 | 117 | 27 | 7 | the tree ended after 12 minutes |
 | With the limit below | 13,488 | 188 | 39 | 8 | none |
-SOAK3
+| Later code (30c9d49d), `--seed 2` | 13,464 | 215 | 43 | 8 | none |
 
 The first was the script's fault. Faults that had become due during a freeze came once a second, oldest node first, and the oldest hosts the root. An election took 0.8 s,
 so no root lived to commit a death, and after 7 of 12 nodes the tree ended with "half of the nodes were lost with the root", as documented. The resume restored all 40 jobs.
-The script now fails a node only while over half of them remain.
+The script now fails a node only while over half of them remain. Its trees live for about 200 s, so their memory says little: by thirds of the last run, the root had 5.8, 7.5 and 8.0 MiB.
 
 ## A tree that ended on saturated CPUs
 

@@ -18,6 +18,7 @@ from harness.mpi import (
     compile_program,
     describe_ranks,
 )
+from harness.runner import STRAY_TIMEOUT_S
 
 TWO_BY_TWO = ("--local-nodes=2", "--ppn=2")
 EXPECTED_LINES = describe_ranks([[0, 1], [2, 3]])
@@ -206,7 +207,7 @@ def test_killed_job_leaves_no_files(mpi, program, role):
     process = job.find_launcher() if role == "launcher" else getattr(job, f"find_{role}")(1)
     process.kill()
     assert job.wait_for_exit().exit_status != 0
-    wait_until(lambda: not job.find_processes(), "the job's processes exit")
+    wait_until(lambda: not job.find_processes(), "the job's processes exit", STRAY_TIMEOUT_S)
     assert mpi.list_files() == []
 
 

@@ -14,6 +14,7 @@ from harness.mpi import (
     describe_ranks,
     make_topology_variables,
 )
+from harness.runner import STRAY_TIMEOUT_S
 
 TWO_BY_TWO = ("--local-nodes=2", "--ppn=2")
 OPEN_MPI_LIBRARIES = [name for name in ALL_COMPILERS if name.startswith("openmpi")]
@@ -158,7 +159,7 @@ def test_node_fails_while_its_ranks_are_in_mpi_init(banyan, mpi, program, tmp_pa
         daemon.resume()
         lines = job.wait_for_exit().assert_success().get_sorted_lines()
         assert lines == describe_ranks([[0, 1], [2, 3], [4, 5]])
-    wait_until(lambda: not job.find_processes(), "the job's processes exit")
+    wait_until(lambda: not job.find_processes(), "the job's processes exit", STRAY_TIMEOUT_S)
     assert mpi.list_files() == []
 
 

@@ -52,7 +52,7 @@ RunResult run_cold_launch(LaunchPlan& plan, const EntryPoints& entry_points) {
   os::become_subreaper();
   std::vector<pid_t> inherited_pids = list_child_processes();
   plan.tree.key = os::generate_random_key();
-  RootProcess root = fork_root(entry_points, plan.tree);
+  ForkedRoot root = fork_root(entry_points, plan.tree);
   BackupProcess backup = start_backup(plan);
 
   asio::io_context context;

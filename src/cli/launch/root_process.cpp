@@ -70,7 +70,7 @@ spawn::ForkSockets fork_node(const EntryPoints& entry_points, const wire::TreeSp
 
 }  // namespace
 
-RootProcess fork_root(const EntryPoints& entry_points, const wire::TreeSpecT& tree) {
+ForkedRoot fork_root(const EntryPoints& entry_points, const wire::TreeSpecT& tree) {
   os::check_kernel_features();
   spawn::ForkSockets node_sockets;
   std::set<int> descriptors;

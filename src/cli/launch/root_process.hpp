@@ -7,7 +7,7 @@
 
 namespace banyan::cli {
 
-struct RootProcess {
+struct ForkedRoot {
   pid_t pid = 0;
   os::FileDescriptor socket;
 };
@@ -15,6 +15,6 @@ struct RootProcess {
 // Forks the root into its own session, which terminal signals and job control do not reach. Of the
 // caller's descriptors it keeps only stderr. The caller must have one thread and no signal handler.
 // With SpawnMethod::Fork, the node's watchdog is forked in the same way.
-RootProcess fork_root(const EntryPoints& entry_points, const wire::TreeSpecT& tree);
+ForkedRoot fork_root(const EntryPoints& entry_points, const wire::TreeSpecT& tree);
 
 }  // namespace banyan::cli

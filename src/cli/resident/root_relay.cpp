@@ -88,8 +88,7 @@ void RootRelay::send_heartbeat() {
 
 }  // namespace
 
-RootProcess fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options,
-                            bool holds_jobs) {
+ForkedRoot fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options, bool holds_jobs) {
   auto [launcher_socket, relay_socket] = os::create_socket_pair();
   const pid_t pid = os::check_result(::fork(), "cannot fork the relay to the root");
   if (pid != 0) return {pid, std::move(launcher_socket)};

@@ -12,6 +12,6 @@ namespace banyan::cli {
 // The relay takes over the connection of `tree`, which the caller must not use again. The caller
 // must have blocked all signals.
 // With holds_jobs, it sends SubmissionAccepted, and submits no job before ReleaseJobs.
-RootProcess fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options, bool holds_jobs);
+ForkedRoot fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options, bool holds_jobs);
 
 }  // namespace banyan::cli

@@ -173,7 +173,7 @@ RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::Submit
   set_signals_blocked(true);
   const bool truncates_files =
       !plan.output_files.empty() && can_hold_any_job(tree.get_description(), plan, options);
-  RootProcess relay = fork_root_relay(tree, options, /*holds_jobs=*/truncates_files);
+  ForkedRoot relay = fork_root_relay(tree, options, /*holds_jobs=*/truncates_files);
   const wire::TreeDescriptionT& description = tree.get_description();
   const IndexSet replaced_nodes = IndexSet::from_wire(description.replaced_nodes);
   std::vector<std::string> current_hosts;

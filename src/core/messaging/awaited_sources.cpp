@@ -27,7 +27,7 @@ void AwaitedSources::add_offer(Rank source) {
   if (is_any_source_awaited_ && !stall_timer_.is_pending()) choose_next_source();
 }
 
-void AwaitedSources::handle_fragment(const Record& record) {
+void AwaitedSources::handle_fragment(const MessageRecord& record) {
   const Rank source = record.source();
   if (offering_sources_.contains(source)) offering_sources_.erase(source);
   if (is_last_fragment(record)) {

@@ -21,7 +21,7 @@ class AwaitedSources {
   // The offer lasts until the next fragment of `source`.
   void add_offer(Rank source);
   // The last fragment of a message ends the receives that it matches.
-  void handle_fragment(const Record& record);
+  void handle_fragment(const MessageRecord& record);
   void end_sources(IndexRange sources);
 
  private:

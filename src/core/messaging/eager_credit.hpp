@@ -32,7 +32,7 @@ class EagerCredit {
     const uint32_t allowance = get_allowance(origin);
     if (credit.unreported_cost < std::min(allowance / 4, kMaxUnreportedCost)) return;
     credit.deferred_cost += credit.unreported_cost;
-    const Record record =
+    const MessageRecord record =
         make_record(RecordKind::EagerRelease, 0, kUnusedRank, kUnusedRank,
                     std::exchange(credit.unreported_cost, 0), has_backlog ? 1 : 0);
     if (credit.deferred_cost < allowance / 4) {

@@ -7,9 +7,9 @@ namespace {
 
 constexpr size_t kMaxChunkBytes = 4 << 10;
 // What a chunk may reserve for each of its fragments but the first, whose cost covers the chunk.
-constexpr size_t kSpareBytesPerFragment = get_fragment_cost(0) - sizeof(Record);
+constexpr size_t kSpareBytesPerFragment = get_fragment_cost(0) - sizeof(MessageRecord);
 
-void append_fragment(FragmentBacklog::Chunk& chunk, const Record& record, ByteSpan data) {
+void append_fragment(FragmentBacklog::Chunk& chunk, const MessageRecord& record, ByteSpan data) {
   std::vector<uint8_t>& body = chunk.body;
   if (const size_t size = body.size() + sizeof record + data.size(); size > body.capacity()) {
     const size_t spare_bytes = chunk.fragment_count * kSpareBytesPerFragment;
@@ -23,7 +23,7 @@ void append_fragment(FragmentBacklog::Chunk& chunk, const Record& record, ByteSp
 
 }  // namespace
 
-void FragmentBacklog::push_fragment(const Record& record, ByteSpan data) {
+void FragmentBacklog::push_fragment(const MessageRecord& record, ByteSpan data) {
   Chunk* newest = chunks_.find_newest(record.source());
   if (newest != nullptr && newest->body.size() + sizeof record + data.size() <= kMaxChunkBytes) {
     append_fragment(*newest, record, data);
@@ -40,7 +40,7 @@ std::optional<FragmentBacklog::Chunk> FragmentBacklog::pop_oldest_fragment(Rank 
   // The rest is copied, since the credit of the first fragment no longer covers its memory.
   const std::vector<uint8_t> body = std::move(oldest->body);
   const auto first_end =
-      body.begin() + sizeof(Record) + BodyReader(body).read_entry()->record.amount();
+      body.begin() + sizeof(MessageRecord) + BodyReader(body).read_entry()->record.amount();
   *oldest = {{first_end, body.end()}, oldest->fragment_count - 1};
   return Chunk{{body.begin(), first_end}, 1};
 }

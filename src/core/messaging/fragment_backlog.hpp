@@ -22,7 +22,7 @@ class FragmentBacklog {
 
   bool empty() const { return chunks_.empty(); }
   bool contains(Rank source) const { return chunks_.contains(source); }
-  void push_fragment(const Record& record, ByteSpan data);
+  void push_fragment(const MessageRecord& record, ByteSpan data);
 
   // In these two the backlog must not be empty.
   Rank find_cyclic_source(Rank source) const { return chunks_.find_cyclic_key(source); }

@@ -76,7 +76,7 @@ void Inbox::handle_offer(NodeIndex origin, Rank source) {
   context_.send_control(origin, RecordKind::OfferReceived, source, rank_);
 }
 
-void Inbox::handle_fragment(NodeIndex origin, const Record& record, ByteSpan data) {
+void Inbox::handle_fragment(NodeIndex origin, const MessageRecord& record, ByteSpan data) {
   const Rank source = record.source();
   const uint32_t cost = get_fragment_cost(data.size());
   if (record.kind() == RecordKind::GrantedFragment) grant_pool_.settle_grant(origin, cost);
@@ -95,8 +95,8 @@ void Inbox::handle_fragment(NodeIndex origin, const Record& record, ByteSpan dat
   }
   // Before the Delivered record, so that the next message stays within the send window.
   awaited_sources_.handle_fragment(record);
-  const Record delivered = make_record(RecordKind::Delivered, record.job_id(), source, rank_, cost,
-                                       is_last_fragment(record) ? 1 : 0);
+  const MessageRecord delivered = make_record(RecordKind::Delivered, record.job_id(), source, rank_,
+                                              cost, is_last_fragment(record) ? 1 : 0);
   if (record.is_awaited()) {
     context_.streams.send_record(origin, delivered);
   } else {
@@ -139,7 +139,7 @@ void Inbox::discard_fragments() {
   }
 }
 
-void Inbox::queue_fragment(const Record& record, ByteSpan data) {
+void Inbox::queue_fragment(const MessageRecord& record, ByteSpan data) {
   fragments_.push_fragment(record, data);
   if (record.source() == chosen_source_) stall_timer_.cancel();
   if (is_last_fragment(record) && ++message_counts_[record.source()] == 1 && listener_ != nullptr) {
@@ -147,7 +147,7 @@ void Inbox::queue_fragment(const Record& record, ByteSpan data) {
   }
 }
 
-void Inbox::push_fragment(const Record& record, ByteSpan data) {
+void Inbox::push_fragment(const MessageRecord& record, ByteSpan data) {
   pushed_cost_ += get_fragment_cost(data.size());
   listener_->on_fragment({record.source(), record.tag(), record.message_size(), record.offset()},
                          data);
@@ -181,7 +181,7 @@ void Inbox::push_chunk(const FragmentBacklog::Chunk& chunk) {
   report_end_if_drained(source);
 }
 
-void Inbox::release_credit(const Record& record) {
+void Inbox::release_credit(const MessageRecord& record) {
   const uint32_t cost = get_fragment_cost(record.amount());
   if (record.kind() == RecordKind::EagerFragment) {
     context_.eager_credit.release_credit(context_.job.map.get_node(record.source()), cost,

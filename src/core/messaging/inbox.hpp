@@ -45,7 +45,7 @@ class Inbox {
   void set_source_awaited(Rank source, bool is_awaited);
   void set_any_source_awaited(bool is_awaited);
 
-  void handle_fragment(NodeIndex origin, const Record& record, ByteSpan data);
+  void handle_fragment(NodeIndex origin, const MessageRecord& record, ByteSpan data);
   void handle_pull_end(Rank source);
   void handle_pull_ready(Rank source);
   void handle_offer(NodeIndex origin, Rank source);
@@ -56,10 +56,10 @@ class Inbox {
 
  private:
   bool can_push() const { return listener_ != nullptr && pushed_cost_ < window_; }
-  void queue_fragment(const Record& record, ByteSpan data);
-  void push_fragment(const Record& record, ByteSpan data);
+  void queue_fragment(const MessageRecord& record, ByteSpan data);
+  void push_fragment(const MessageRecord& record, ByteSpan data);
   void push_chunk(const FragmentBacklog::Chunk& chunk);
-  void release_credit(const Record& record);
+  void release_credit(const MessageRecord& record);
   void report_end_if_drained(Rank source);
   void cancel_request(Rank source);
   void push_queued_fragments();

@@ -3,7 +3,7 @@
 namespace banyan::messaging {
 namespace {
 
-bool has_valid_ranks(const Record& record, uint32_t rank_count) {
+bool has_valid_ranks(const MessageRecord& record, uint32_t rank_count) {
   const RecordKind kind = record.kind();
   const bool has_source =
       kind != RecordKind::Demand && kind != RecordKind::Refund && kind != RecordKind::Grant;
@@ -38,7 +38,7 @@ Inbox* JobEndpoint::watch_source(Rank rank, Rank source) {
   return inbox;
 }
 
-void JobEndpoint::handle_record(NodeIndex origin, const Record& record, ByteSpan data) {
+void JobEndpoint::handle_record(NodeIndex origin, const MessageRecord& record, ByteSpan data) {
   if (!has_valid_ranks(record, context_.job.map.get_rank_count())) return;
   switch (record.kind()) {
     case RecordKind::Delivered:
@@ -70,7 +70,8 @@ void JobEndpoint::handle_record(NodeIndex origin, const Record& record, ByteSpan
   }
 }
 
-void JobEndpoint::handle_inbox_record(NodeIndex origin, const Record& record, ByteSpan data) {
+void JobEndpoint::handle_inbox_record(NodeIndex origin, const MessageRecord& record,
+                                      ByteSpan data) {
   Inbox* inbox = find_inbox(record.destination());
   if (inbox == nullptr) {
     if (record.kind() == RecordKind::EagerFragment) {

@@ -25,7 +25,7 @@ class JobEndpoint {
   // Returns the inbox of `rank`, or nullptr if there is none or `source` is not a rank.
   Inbox* watch_source(Rank rank, Rank source);
 
-  void handle_record(NodeIndex origin, const Record& record, ByteSpan data);
+  void handle_record(NodeIndex origin, const MessageRecord& record, ByteSpan data);
   void end_local_rank(Rank rank);
   // JobContext::has_ended has become true for these ranks.
   void end_peers(IndexRange ranks);
@@ -33,7 +33,7 @@ class JobEndpoint {
   void discard_fragments();
 
  private:
-  void handle_inbox_record(NodeIndex origin, const Record& record, ByteSpan data);
+  void handle_inbox_record(NodeIndex origin, const MessageRecord& record, ByteSpan data);
   void handle_watch(NodeIndex origin, Rank source);
   void report_exit(NodeIndex node, Rank ended_rank) const;
 

@@ -6,7 +6,7 @@ namespace banyan {
 
 using messaging::Inbox;
 using messaging::JobEndpoint;
-using messaging::Record;
+using messaging::MessageRecord;
 using messaging::RecordKind;
 
 // Passes records, views and job events to the endpoint of their job, which is created on first use.
@@ -15,7 +15,7 @@ class Messenger::Implementation : public JobObserver {
   Implementation(Mesh& mesh, JobTable& job_table)
       : job_table_(job_table),
         scheduler_(mesh.get_scheduler()),
-        streams_(mesh, [this](NodeIndex origin, const Record& record,
+        streams_(mesh, [this](NodeIndex origin, const MessageRecord& record,
                               ByteSpan data) { handle_record(origin, record, data); }),
         eager_credit_(mesh, streams_) {
     job_table.add_observer(*this);
@@ -66,7 +66,7 @@ class Messenger::Implementation : public JobObserver {
   }
 
  private:
-  void handle_record(NodeIndex origin, const Record& record, ByteSpan data) {
+  void handle_record(NodeIndex origin, const MessageRecord& record, ByteSpan data) {
     if (record.kind() == RecordKind::EagerRelease) {
       eager_credit_.restore_credit(origin, record.amount());
       if (record.message_count() > 0) return;  // more data would only lengthen the backlog

@@ -28,7 +28,7 @@ void NodeStreams::LaneState::release_packets(uint64_t acknowledged_sequence) {
   }
 }
 
-Lane NodeStreams::Stream::assign_lane(const Record& record) {
+Lane NodeStreams::Stream::assign_lane(const MessageRecord& record) {
   if (is_fragment(record)) {
     const std::pair ranks(record.source(), record.destination());
     if (record.message_size() <= kMaxExpressMessageSize && !bulk_sequences.contains(ranks)) {
@@ -67,7 +67,7 @@ bool NodeStreams::update_routes(NodeIndex node, Stream& stream) const {
   return has_changed;
 }
 
-void NodeStreams::send_record(NodeIndex node, const Record& record, ByteSpan data,
+void NodeStreams::send_record(NodeIndex node, const MessageRecord& record, ByteSpan data,
                               const FragmentBuffer& buffer) {
   if (mesh_.get_view().dead_nodes.contains(node)) return;
   Stream& stream = get_stream(node);
@@ -75,7 +75,7 @@ void NodeStreams::send_record(NodeIndex node, const Record& record, ByteSpan dat
   schedule_flush(node, stream);
 }
 
-void NodeStreams::defer_record(NodeIndex node, const Record& record) {
+void NodeStreams::defer_record(NodeIndex node, const MessageRecord& record) {
   if (mesh_.get_view().dead_nodes.contains(node)) return;
   Stream& stream = get_stream(node);
   append_record(node, stream, record, {});
@@ -85,8 +85,8 @@ void NodeStreams::defer_record(NodeIndex node, const Record& record) {
                                              [this] { flush_deferred_streams(); });
 }
 
-void NodeStreams::append_record(NodeIndex node, Stream& stream, const Record& record, ByteSpan data,
-                                const FragmentBuffer& buffer) {
+void NodeStreams::append_record(NodeIndex node, Stream& stream, const MessageRecord& record,
+                                ByteSpan data, const FragmentBuffer& buffer) {
   LaneState& lane =
       stream.get_lane(node == mesh_.get_self() ? Lane::Express : stream.assign_lane(record));
   if (buffer && data.size() >= kPacketSize && lane.open_body.empty()) {

@@ -30,16 +30,16 @@ namespace banyan::messaging {
 
 class NodeStreams {
  public:
-  using RecordHandler = std::function<void(NodeIndex origin, const Record&, ByteSpan data)>;
+  using RecordHandler = std::function<void(NodeIndex origin, const MessageRecord&, ByteSpan data)>;
 
   NodeStreams(Mesh& mesh, RecordHandler handler);
 
   // Never runs the handler inline. Ignores a dead node. The callers' windows bound the queue.
   // With the `buffer` of `data`, a large fragment is not copied.
-  void send_record(NodeIndex node, const Record& record, ByteSpan data = {},
+  void send_record(NodeIndex node, const MessageRecord& record, ByteSpan data = {},
                    const FragmentBuffer& buffer = nullptr);
   // The same, but the record may wait 2 ms to share a packet with a later one.
-  void defer_record(NodeIndex node, const Record& record);
+  void defer_record(NodeIndex node, const MessageRecord& record);
   // Runs by itself after the current event. May run the handler.
   void flush_streams();
   // Call it when the view has new dead nodes.
@@ -85,13 +85,13 @@ class NodeStreams {
     bool is_acknowledgement_scheduled = false;
 
     LaneState& get_lane(Lane lane) { return lane == Lane::Bulk ? bulk : express; }
-    Lane assign_lane(const Record& record);
+    Lane assign_lane(const MessageRecord& record);
   };
 
   Stream& get_stream(NodeIndex node);
   // Returns whether the route of either lane has changed.
   bool update_routes(NodeIndex node, Stream& stream) const;
-  void append_record(NodeIndex node, Stream& stream, const Record& record, ByteSpan data,
+  void append_record(NodeIndex node, Stream& stream, const MessageRecord& record, ByteSpan data,
                      const FragmentBuffer& buffer = nullptr);
   void close_packet(NodeIndex node, Stream& stream, Lane lane);
   void close_packets(NodeIndex node, Stream& stream);

@@ -88,7 +88,7 @@ bool Outbox::charge_window(Source& source, const FragmentHeader& header, uint32_
   return true;
 }
 
-void Outbox::submit_fragment(const Record& record, ByteSpan data, FragmentBuffer buffer) {
+void Outbox::submit_fragment(const MessageRecord& record, ByteSpan data, FragmentBuffer buffer) {
   const NodeIndex node = context_.job.map.get_node(record.destination());
   const uint32_t cost = get_fragment_cost(data.size());
   const FragmentBuffer packet_buffer =
@@ -130,7 +130,7 @@ void Outbox::transmit_fragment(NodeIndex node, DestinationQueue& queue, const Fr
                                fragment.buffer);
 }
 
-void Outbox::handle_grant(NodeIndex origin, const Record& record) {
+void Outbox::handle_grant(NodeIndex origin, const MessageRecord& record) {
   uint32_t credit = record.amount();
   if (const auto entry = queues_.find(record.destination()); entry != queues_.end()) {
     DestinationQueue& queue = entry->second;
@@ -176,7 +176,7 @@ void Outbox::spend_eager_credit(NodeIndex node, DestinationQueue& queue) {
   }
 }
 
-void Outbox::handle_pull(NodeIndex origin, const Record& record) {
+void Outbox::handle_pull(NodeIndex origin, const MessageRecord& record) {
   const auto entry = queues_.find(record.destination());
   if (entry != queues_.end() && entry->second.fragments.contains(record.source())) {
     DestinationQueue& queue = entry->second;
@@ -192,7 +192,7 @@ void Outbox::handle_pull(NodeIndex origin, const Record& record) {
   context_.send_control(origin, RecordKind::PullEnd, record.source(), record.destination());
 }
 
-void Outbox::handle_await(const Record& record) {
+void Outbox::handle_await(const MessageRecord& record) {
   const bool is_awaiting = record.amount() > 0;
   if (const auto entry = sources_.find(record.source()); entry != sources_.end()) {
     entry->second.listener->on_await_changed(record.destination(), is_awaiting);
@@ -221,7 +221,7 @@ bool Outbox::offer_message(Rank source, Rank destination) {
   return true;
 }
 
-void Outbox::handle_offer_received(const Record& record) {
+void Outbox::handle_offer_received(const MessageRecord& record) {
   if (const auto entry = sources_.find(record.source()); entry != sources_.end()) {
     entry->second.complete_offer({record.destination(), record.destination() + 1});
   }
@@ -242,7 +242,7 @@ void Outbox::Source::fail_offered_messages(IndexRange ranks) {
   }
 }
 
-void Outbox::handle_delivered(const Record& record) {
+void Outbox::handle_delivered(const MessageRecord& record) {
   const auto entry = sources_.find(record.source());
   if (entry == sources_.end()) return;
   Source& source = entry->second;

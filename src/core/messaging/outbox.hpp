@@ -30,13 +30,13 @@ class Outbox {
   // As Messenger::offer_message.
   bool offer_message(Rank source, Rank destination);
 
-  void handle_delivered(const Record& record);
-  void handle_grant(NodeIndex origin, const Record& record);
+  void handle_delivered(const MessageRecord& record);
+  void handle_grant(NodeIndex origin, const MessageRecord& record);
   // Call it when eager credit for `node` was restored.
   void send_eager_fragments(NodeIndex node);
-  void handle_pull(NodeIndex origin, const Record& record);
-  void handle_await(const Record& record);
-  void handle_offer_received(const Record& record);
+  void handle_pull(NodeIndex origin, const MessageRecord& record);
+  void handle_await(const MessageRecord& record);
+  void handle_offer_received(const MessageRecord& record);
   // Fails the pending sends to these ranks.
   void fail_destinations(IndexRange destinations);
 
@@ -70,7 +70,7 @@ class Outbox {
   // Whether the window would close if this fragment's Delivered record were deferred.
   bool needs_prompt_release(Source& source, uint32_t size) const;
   bool charge_window(Source& source, const FragmentHeader& header, uint32_t size) const;
-  void submit_fragment(const Record& record, ByteSpan data, FragmentBuffer buffer);
+  void submit_fragment(const MessageRecord& record, ByteSpan data, FragmentBuffer buffer);
   void transmit_fragment(NodeIndex node, DestinationQueue& queue, const Fragment& fragment,
                          RecordKind kind);
   void spend_eager_credit(NodeIndex node, DestinationQueue& queue);

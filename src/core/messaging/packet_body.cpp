@@ -10,7 +10,7 @@ using wire::ShortRecordKind;
 
 constexpr size_t kInitialCapacity = 1000;
 
-ShortRecordKind get_short_kind(const Record& record) {
+ShortRecordKind get_short_kind(const MessageRecord& record) {
   if (record.amount() > UINT16_MAX) return ShortRecordKind::None;
   if (record.kind() == RecordKind::Delivered) return ShortRecordKind::Delivered;
   if (record.amount() != record.message_size()) return ShortRecordKind::None;
@@ -19,7 +19,7 @@ ShortRecordKind get_short_kind(const Record& record) {
   return ShortRecordKind::None;
 }
 
-Record expand_record(const ShortRecord& record, JobId job_id) {
+MessageRecord expand_record(const ShortRecord& record, JobId job_id) {
   if (record.kind() == ShortRecordKind::Delivered) {
     return make_record(RecordKind::Delivered, job_id, record.source(), record.destination(),
                        record.amount(), record.tag_or_message_count());
@@ -37,7 +37,7 @@ Record expand_record(const ShortRecord& record, JobId job_id) {
           job_id};
 }
 
-bool can_merge(const Record& first, const Record& second) {
+bool can_merge(const MessageRecord& first, const MessageRecord& second) {
   return !is_fragment(second) && first.kind() == second.kind() &&
          first.job_id() == second.job_id() && first.source() == second.source() &&
          first.destination() == second.destination();
@@ -58,7 +58,7 @@ bool take_struct(ByteSpan& input, Struct& value) {
 
 }  // namespace
 
-void BodyWriter::append_record(const Record& record, ByteSpan data) {
+void BodyWriter::append_record(const MessageRecord& record, ByteSpan data) {
   const bool repeats_job_id = !empty() && record.job_id() == last_record_.job_id();
   if (!repeats_job_id) delivered_offsets_ = {};
   const ShortRecord short_record(repeats_job_id ? get_short_kind(record) : ShortRecordKind::None,
@@ -74,7 +74,7 @@ void BodyWriter::append_record(const Record& record, ByteSpan data) {
   }
 }
 
-void BodyWriter::append_long_record(const Record& record, ByteSpan data) {
+void BodyWriter::append_long_record(const MessageRecord& record, ByteSpan data) {
   if (!empty() && last_record_end_ == size() && can_merge(last_record_, record)) {
     bytes_.resize(size() - sizeof record);
     last_record_ = make_record(record.kind(), record.job_id(), record.source(),
@@ -111,7 +111,7 @@ void BodyWriter::append_bytes(ByteSpan header, ByteSpan data) {
   bytes_.insert(bytes_.end(), data.begin(), data.end());
 }
 
-void BodyWriter::adopt_fragment(const Record& record, const FragmentBuffer& buffer) {
+void BodyWriter::adopt_fragment(const MessageRecord& record, const FragmentBuffer& buffer) {
   static_assert(sizeof record <= kFragmentHeadroomSize);
   uint8_t* start = buffer.get() - sizeof record;
   std::memcpy(start, &record, sizeof record);
@@ -127,7 +127,7 @@ Bytes BodyWriter::take_body() {
 
 std::optional<BodyReader::Entry> BodyReader::read_entry() {
   if (rest_.empty()) return std::nullopt;
-  Record record;
+  MessageRecord record;
   if (rest_[0] < static_cast<uint8_t>(ShortRecordKind::EagerMessage)) {
     if (!take_struct(rest_, record)) return std::nullopt;
     job_id_ = record.job_id();

@@ -7,7 +7,7 @@
 
 namespace banyan::messaging {
 
-using Record = wire::MessageRecord;
+using wire::MessageRecord;
 using wire::RecordKind;
 
 // The value of a record's rank that its kind does not use.
@@ -15,17 +15,17 @@ inline constexpr Rank kUnusedRank = UINT32_MAX;
 
 // A fragment's record and its data.
 struct Fragment {
-  Record record;
+  MessageRecord record;
   Bytes data;
   FragmentBuffer buffer;  // if set, `data` is sent from it without a copy
 };
 
-inline Record make_record(RecordKind kind, JobId job_id, Rank source, Rank destination,
-                          uint32_t amount = 0, uint32_t message_count = 0) {
+inline MessageRecord make_record(RecordKind kind, JobId job_id, Rank source, Rank destination,
+                                 uint32_t amount = 0, uint32_t message_count = 0) {
   return {kind, false, source, destination, amount, message_count, 0, 0, 0, job_id};
 }
 
-inline Record replace_kind(const Record& record, RecordKind kind) {
+inline MessageRecord replace_kind(const MessageRecord& record, RecordKind kind) {
   return {kind,
           record.is_awaited(),
           record.source(),
@@ -38,11 +38,11 @@ inline Record replace_kind(const Record& record, RecordKind kind) {
           record.job_id()};
 }
 
-inline bool is_fragment(const Record& record) {
+inline bool is_fragment(const MessageRecord& record) {
   return record.kind() <= RecordKind::PulledFragment;
 }
 
-inline bool is_last_fragment(const Record& record) {
+inline bool is_last_fragment(const MessageRecord& record) {
   return is_fragment(record) && record.offset() + record.amount() == record.message_size();
 }
 

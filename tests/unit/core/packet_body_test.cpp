@@ -15,7 +15,7 @@ struct Effect {
   std::vector<std::tuple<Key, uint32_t, uint32_t, bool, std::string>> fragments;
   std::map<Key, std::pair<uint64_t, uint64_t>> sums;
 
-  void add_record(const Record& record, ByteSpan data) {
+  void add_record(const MessageRecord& record, ByteSpan data) {
     const Key key{record.kind(), record.job_id(), record.source(), record.destination()};
     sums[key].first += record.amount();
     sums[key].second += record.message_count();
@@ -27,12 +27,12 @@ struct Effect {
   bool operator==(const Effect&) const = default;
 };
 
-Record draw_record(std::mt19937& random) {
+MessageRecord draw_record(std::mt19937& random) {
   const auto draw_index = [&](uint32_t count) -> uint32_t { return random() % count; };
   const RecordKind kind =
       draw_index(2) == 0 ? RecordKind::Delivered : static_cast<RecordKind>(draw_index(4));
   const uint32_t amount = draw_index(draw_index(8) == 0 ? 70000 : 100);
-  const Record record =
+  const MessageRecord record =
       make_record(kind, draw_index(20) == 0 ? 2 : 1, draw_index(5), draw_index(5), amount, 1);
   if (!is_fragment(record)) return record;
   return {kind,
@@ -71,7 +71,7 @@ TEST(PacketBody, ShorteningAndMergingKeepTheEffect) {
   for (int record_count = 0; record_count < 200; ++record_count) {
     Effect expected;
     for (int index = 0; index < record_count; ++index) {
-      const Record record = draw_record(random);
+      const MessageRecord record = draw_record(random);
       const std::vector<uint8_t> data(is_fragment(record) ? record.amount() : 0, index);
       writer.append_record(record, data);
       expected.add_record(record, data);

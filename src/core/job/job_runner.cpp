@@ -4,8 +4,6 @@
 
 #include <csignal>
 
-#include "core/topology/ring_stride.hpp"
-
 namespace banyan {
 namespace {
 
@@ -24,30 +22,6 @@ Duration get_failure_report_interval(const Job& job) {
   constexpr Duration kMinInterval = std::chrono::milliseconds(20);
   constexpr Duration kIntervalPerNode = std::chrono::microseconds(60);
   return std::max<Duration>(kMinInterval, job.map.get_all_nodes().size() * kIntervalPerNode);
-}
-
-Frame make_finish_report(const Job& job) {
-  const IndexSet ranks = job.exited_local_ranks - job.dead_local_ranks;
-  return make_frame(wire::RanksFinishedT{.job_id = job.id, .ranks = ranks.to_wire()});
-}
-
-// A live node whose path to the root shares no node with this node's. The search starts at a
-// different index on each node, and leaves a dead range in one step, which spreads the connections.
-std::optional<NodeIndex> find_relay_node(const Mesh& mesh) {
-  const Tree& tree = mesh.get_control_tree();
-  const View& view = mesh.get_view();
-  const IndexSet excluded_nodes =
-      view.dead_nodes | view.bypassed_nodes | view.get_leaf_nodes(mesh.get_node_table());
-  const uint32_t node_count = mesh.get_node_table().get_node_count();
-  const uint64_t stride = get_ring_stride(node_count);
-  for (uint32_t offset = 0; offset < node_count; ++offset) {
-    const NodeIndex node = (mesh.get_self() + node_count / 2 + offset * stride) % node_count;
-    if (!excluded_nodes.contains(node) &&
-        tree.get_next_hop(kRootNode, node) != tree.get_next_hop(kRootNode, mesh.get_self())) {
-      return node;
-    }
-  }
-  return std::nullopt;
 }
 
 }  // namespace
@@ -136,7 +110,7 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
   if (runs_.contains(spec.job_id) || refuse_if_full(spec)) return;
   const Job* job = job_table_.add_job(spec);
   if (job == nullptr) return;
-  Run& run = runs_.try_emplace(job->id, *job, tree_.mesh.get_scheduler()).first->second;
+  Run& run = runs_.try_emplace(job->id, *job, tree_, tree_.mesh.get_scheduler()).first->second;
   if (tree_.mesh.get_node_table().is_resident()) run.baseline = get_statistics_();
   if (spec.time_limit_ms != 0) {
     run.time_limit_timer.start(std::chrono::milliseconds(spec.time_limit_ms),
@@ -351,33 +325,6 @@ void JobRunner::on_file_output_pending(JobId job_id) {
   const Run* run = find_run(job_id);
   if (run == nullptr || !run->end_signal_number) return;
   tree_.reporter.send_report(make_frame(wire::FileOutputPendingT{.job_id = job_id}));
-}
-
-// The root needs it only if this node is lost before the job ends, so most jobs never send it.
-void JobRunner::schedule_finish_report(Run& run) {
-  constexpr std::chrono::milliseconds kFinishReportDelay{100};
-  run.finish_report_timer.start_unless_pending(kFinishReportDelay, [this, &run] {
-    run.last_finish_sequence = tree_.reporter.send_report(make_finish_report(run.job));
-    if (!run.finish_relay_timer.is_pending()) schedule_finish_relay(run);
-  });
-}
-
-// A report that waits at a paused ancestor is rejected once this node is dead. A node in another
-// subtree of the root therefore repeats an unacknowledged one as its own.
-void JobRunner::schedule_finish_relay(Run& run) {
-  constexpr std::chrono::milliseconds kAcknowledgementTimeout{200};
-  run.finish_relay_timer.start(
-      kAcknowledgementTimeout, [this, &run, sequence = run.last_finish_sequence] {
-        Mesh& mesh = tree_.mesh;
-        if (run.last_finish_sequence > sequence) schedule_finish_relay(run);
-        if (tree_.reporter.get_acknowledged_sequence(Lane::kEvents) >= sequence ||
-            mesh.get_control_parent() == kRootNode) {
-          return;
-        }
-        if (const auto relay = find_relay_node(mesh)) {
-          mesh.send_frame(*relay, Channel::kControl, make_finish_report(run.job));
-        }
-      });
 }
 
 void JobRunner::add_failure(Run& run, wire::RanksFailedT failure) {

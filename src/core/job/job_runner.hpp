@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/collectives/control_tree.hpp"
+#include "core/job/finish_reporter.hpp"
 #include "core/job/job_protocol.hpp"
 #include "core/job/rank_host.hpp"
 #include "core/job/rank_sessions.hpp"
@@ -67,11 +68,10 @@ class JobRunner : public RankEvents {
   enum class Phase : uint8_t { kPreparing, kPrepared, kStarting, kRunning, kDrained };
 
   struct Run {
-    Run(const Job& job, Scheduler& scheduler)
+    Run(const Job& job, ControlTree& tree, Scheduler& scheduler)
         : job(job),
           report_timer(scheduler),
-          finish_report_timer(scheduler),
-          finish_relay_timer(scheduler),
+          finish_reporter(tree, job),
           notification_timer(scheduler),
           time_limit_timer(scheduler),
           kill_timer(scheduler) {}
@@ -97,15 +97,13 @@ class JobRunner : public RankEvents {
     uint64_t pending_abort_sequence = 0;
     uint64_t last_event_sequence = 0;
     uint64_t last_output_sequence = 0;
-    uint64_t last_finish_sequence = 0;
     std::set<uint64_t> signal_request_ids;
     std::vector<int> early_signal_numbers;  // from a new root that has not yet sent StartJob
     std::optional<int> end_signal_number;
     TimePoint span_start_time;
     wire::Statistics baseline;  // of a resident tree: the daemon's counters before the job
     Timer report_timer;
-    Timer finish_report_timer;
-    Timer finish_relay_timer;
+    FinishReporter finish_reporter;
     Timer notification_timer;
     Timer time_limit_timer;  // counts from the arrival of the JobSpec
     Timer kill_timer;
@@ -140,8 +138,6 @@ class JobRunner : public RankEvents {
   void end_rank(Run& run, Rank rank, RankExit exit);
   void add_failure(Run& run, wire::RanksFailedT failure);
   void report_failures(Run& run);
-  void schedule_finish_report(Run& run);
-  void schedule_finish_relay(Run& run);
   void report_event(Run& run, const Frame& event);
   static void set_first_failure_time(Run& run, TimePoint time);
   void report_failure_age(Run& run);

@@ -171,7 +171,7 @@ void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {
     if (is_dead) failure.dead_ranks.emplace_back(rank, 1);
     add_failure(run, std::move(failure));
   }
-  if (!is_dead) schedule_finish_report(run);
+  if (!is_dead) run.finish_reporter.schedule_report();
   job_table_.end_local_rank(run.job.id, rank, is_dead);
 }
 

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <fmt/ranges.h>
-#include <sys/stat.h>
 
 #include <asio/post.hpp>
 #include <csignal>
@@ -15,11 +13,8 @@
 #include "os/process/environment.hpp"
 #include "os/process/socket_owner.hpp"
 #include "os/process/termination.hpp"
-#include "pmi/job_description.hpp"
 #include "pmi/job_layout.hpp"
-#include "pmi/mpich_files.hpp"
 #include "pmi/pmix/client_selection.hpp"
-#include "pmi/pmix/open_mpi_parameters.hpp"
 #include "pmi/pmix/pmix_library.hpp"
 #include "pmi/pmix/pmix_limits.hpp"
 #include "wire/pmi_generated.h"
@@ -27,9 +22,6 @@
 namespace banyan::pmi {
 namespace {
 
-constexpr std::array kBackingDirectoryVariables{
-    "OMPI_MCA_btl_vader_backing_directory", "OMPI_MCA_btl_sm_backing_directory",
-    "OMPI_MCA_osc_sm_backing_directory", "OMPI_MCA_osc_rdma_backing_directory"};
 constexpr const char* kHelperName = "banyan-pmix";
 constexpr std::chrono::seconds kResumeInterval{5};
 
@@ -51,11 +43,6 @@ std::vector<std::string> make_helper_environment(std::vector<std::string> enviro
   return environment;
 }
 
-bool has_interface_list(const wire::JobSpecT& spec) {
-  return find_job_parameter(spec, "opal_btl_tcp_if_include") ||
-         find_job_parameter(spec, "opal_btl_tcp_if_exclude");
-}
-
 std::string_view get_last_line(std::string_view text) {
   text = text.substr(0, text.find_last_not_of('\n') + 1);
   return text.substr(text.rfind('\n') + 1);
@@ -65,67 +52,19 @@ std::string_view get_last_line(std::string_view text) {
 
 PmixServer::PmixServer(JobContext& context, MachineProperties machine, PmixListener listener)
     : context_(context),
-      machine_(machine),
+      setup_(context, machine),
       service_(context, [this](Rank rank) { return flush_commits(rank); }),
       resume_timer_(context.get_scheduler()) {
   if (context.get_job().spec.pmix_client == wire::PmixClient::Auto) {
     audit_module_ = find_audit_module();
   }
   if (!audit_module_.empty()) {
-    clients_.emplace(context, service_, [this] { return prepare_job(); });
+    clients_.emplace(context, service_, [this] { return setup_.prepare_job(); });
   }
-  build_job_variables(listener.port);
+  setup_.build_job_variables(listener.port, clients_ ? clients_->get_socket_name() : "");
   listener_ = std::make_shared<asio::posix::stream_descriptor>(context.get_io_context(),
                                                                listener.socket.release());
   wait_for_connection();
-}
-
-void PmixServer::build_job_variables(uint16_t port) {
-  // With any other schizo component, Open MPI 4 does not look for a PMIx server.
-  job_variables_ = {"PMIX_NAMESPACE=" + context_.get_job_name(), "PMIX_SECURITY_MODE=native",
-                    "PMIX_GDS_MODULE=hash", "OMPI_MCA_schizo=ompi"};
-  // Otherwise a client of release 3 assumes a server of 3.0, and takes the values of all ranks of
-  // another job for job keys. Later clients infer this release from the variables below.
-  job_variables_.emplace_back("PMIX_VERSION=4.1.0");
-  for (const char* version : {"41", "4", "3", "21"}) {
-    job_variables_.push_back(
-        fmt::format("PMIX_SERVER_URI{}={}.0;tcp4://127.0.0.1:{}", version, kServerNamespace, port));
-  }
-  job_variables_.push_back(
-      fmt::format("{}={}", kClientSocketVariable, clients_ ? clients_->get_socket_name() : ""));
-  // From 5.0.12 on, libpmix would otherwise continue without a server after 60 s.
-  job_variables_.emplace_back("PMIX_MCA_ptl_base_handshake_wait_time=0");
-  for (const char* name : kBackingDirectoryVariables) {
-    context_.add_default_variable(name, context_.get_session_directory());
-  }
-  // The treematch component exits when it cannot get the PMIX_NODEID of a remote rank, which is not
-  // registered in a large job and which OpenPMIx 4.2.2 never returns.
-  const bool has_remote_ranks = context_.get_job().map.get_all_nodes().size() > 1;
-  if (has_remote_ranks) context_.add_default_variable("OMPI_MCA_topo", "basic");
-  if (machine_.is_oversubscribed) context_.add_default_variable("OMPI_MCA_mpi_oversubscribe", "1");
-  // The TCP transport excludes loopback by default, and refuses to have both interface lists. Ranks
-  // of different jobs use it even on one node.
-  if (machine_.is_loopback_only && !has_interface_list(context_.get_job().spec)) {
-    context_.add_default_variable("OMPI_MCA_btl_tcp_if_include", "lo");
-  }
-}
-
-// Open MPI names its files by host, job and local rank, which nodes of one machine have in common.
-std::vector<std::string> PmixServer::separate_backing_directories(Rank rank) {
-  const wire::JobSpecT& spec = context_.get_job().spec;
-  const wire::ProgramT& program = *spec.programs.at(get_program_index(spec.programs, rank));
-  std::vector<std::string> variables;
-  for (const char* name : kBackingDirectoryVariables) {
-    auto parent = os::find_variable(program.environment, name);
-    if (!parent) parent = os::find_variable(spec.environment, name);
-    if (!parent) continue;
-    const auto directory = std::filesystem::path(spec.working_directory) /
-                           program.working_directory / *parent /
-                           std::filesystem::path(context_.get_session_directory()).filename();
-    backing_directories_.insert(directory);
-    variables.push_back(fmt::format("{}={}", name, directory.string()));
-  }
-  return variables;
 }
 
 std::optional<std::string> PmixServer::make_audit_variable(Rank rank) const {
@@ -135,11 +74,6 @@ std::optional<std::string> PmixServer::make_audit_variable(Rank rank) const {
   auto modules = os::find_variable(program.environment, "LD_AUDIT");
   if (!modules) modules = os::find_variable(spec.environment, "LD_AUDIT");
   return "LD_AUDIT=" + append_audit_module(modules.value_or(""), audit_module_);
-}
-
-void PmixServer::set_cpu_masks(std::span<const std::vector<uint32_t>> masks) {
-  if (!cpu_lists_.empty()) return;
-  for (const auto& mask : masks) cpu_lists_.push_back(fmt::to_string(fmt::join(mask, ",")));
 }
 
 void PmixServer::wait_for_connection() {
@@ -192,7 +126,7 @@ void PmixServer::serve_first_client(os::FileDescriptor socket) {
 void PmixServer::start_helper() {
   try {
     wire::pmi::StartServerT message;
-    message.job = std::make_unique<wire::pmi::JobDescriptionT>(prepare_job());
+    message.job = std::make_unique<wire::pmi::JobDescriptionT>(setup_.prepare_job());
     message.pending_connection_count = pending_connections_.size();
     message.version = BANYAN_VERSION;
     spawn_helper();
@@ -200,28 +134,6 @@ void PmixServer::start_helper() {
   } catch (const std::system_error& error) {
     report_start_failure(error.what());
   }
-}
-
-void PmixServer::create_job_files() {
-  if (has_job_files_) return;
-  context_.create_session_directory();
-  const Job& job = context_.get_job();
-  for (const Rank rank : job.local_ranks.to_vector()) {
-    const std::string directory = fmt::format("{}/{}", context_.get_session_directory(), rank);
-    if (::mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-      throw std::system_error(errno, std::generic_category(), "cannot create " + directory);
-    }
-  }
-  for (const std::string& directory : backing_directories_) {
-    // After a failure, Open MPI reports the directory if it needs it.
-    if (::mkdir(directory.c_str(), S_IRWXU) == 0) context_.add_temporary_path(directory);
-  }
-  // MPICH can be built for PMIx.
-  const uint32_t node_id = get_mpich_node_id(job.map, *job.local_ranks.find_next(0));
-  for (const std::string& path : get_named_files(context_.get_job_name(), node_id)) {
-    context_.add_temporary_path(path);
-  }
-  has_job_files_ = true;
 }
 
 void PmixServer::spawn_helper() {
@@ -255,17 +167,6 @@ void PmixServer::spawn_helper() {
                                         }
                                       },
                                   .on_closed = [this] { handle_helper_exit(); }});
-}
-
-wire::pmi::JobDescriptionT PmixServer::prepare_job() {
-  create_job_files();
-  const Job& job = context_.get_job();
-  wire::pmi::JobDescriptionT message = describe_job(job.spec, job.map, context_.get_node_index());
-  message.is_oversubscribed = machine_.is_oversubscribed;
-  message.first_node_rank = job.first_node_rank;
-  message.cpu_lists = cpu_lists_;
-  message.session_directory = context_.get_session_directory();
-  return message;
 }
 
 void PmixServer::add_message_handlers() {

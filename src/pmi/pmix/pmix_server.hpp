@@ -10,21 +10,16 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <map>
-#include <set>
 
 #include "net/local/frame_stream.hpp"
 #include "os/process/process.hpp"
 #include "pmi/job_context.hpp"
 #include "pmi/pmix/client_listener.hpp"
+#include "pmi/pmix/job_setup.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 #include "wire/dispatcher.hpp"
 
 namespace banyan::pmi {
-
-struct MachineProperties {
-  bool is_oversubscribed = false;  // it has more ranks than CPUs
-  bool is_loopback_only = false;   // it has all nodes, and no IPv4 address except loopback
-};
 
 class PmixServer {
  public:
@@ -33,12 +28,12 @@ class PmixServer {
   ~PmixServer() { stop_helper(); }
 
   // A rank also needs PMIX_RANK.
-  std::span<const std::string> get_job_variables() const { return job_variables_; }
-  // Returns variables that replace each of the user's Open MPI backing directories with a
-  // subdirectory for this node.
-  std::vector<std::string> separate_backing_directories(Rank rank);
-  // Indexed by local rank; empty if the ranks are not bound. Call it before a rank runs.
-  void set_cpu_masks(std::span<const std::vector<uint32_t>> masks);
+  std::span<const std::string> get_job_variables() const { return setup_.get_job_variables(); }
+  // These two are as in JobSetup.
+  std::vector<std::string> separate_backing_directories(Rank rank) {
+    return setup_.separate_backing_directories(rank);
+  }
+  void set_cpu_masks(std::span<const std::vector<uint32_t>> masks) { setup_.set_cpu_masks(masks); }
   // The LD_AUDIT variable that selects banyan's own client for `rank`, if the job uses that.
   std::optional<std::string> make_audit_variable(Rank rank) const;
   PmixService& get_service() { return service_; }
@@ -53,16 +48,12 @@ class PmixServer {
   void stop_service();
 
  private:
-  void build_job_variables(uint16_t port);
   void wait_for_connection();
   void accept_connection();
   void wait_for_handshake(os::FileDescriptor socket);
   void serve_first_client(os::FileDescriptor socket);
   void start_helper();
   void stop_helper();
-  // Creates the job's directories, and describes the job. Both throw std::system_error.
-  wire::pmi::JobDescriptionT prepare_job();
-  void create_job_files();
   void spawn_helper();
   void add_message_handlers();
   void handle_helper_start();
@@ -74,13 +65,9 @@ class PmixServer {
   void report_start_failure(const std::string& cause);
 
   JobContext& context_;
-  MachineProperties machine_;
+  JobSetup setup_;
   std::shared_ptr<asio::posix::stream_descriptor> listener_;  // handlers hold it weakly
-  std::set<std::string> backing_directories_;
-  std::vector<std::string> job_variables_;
   std::string client_library_;  // empty: the helper loads the system's library
-  std::vector<std::string> cpu_lists_;
-  bool has_job_files_ = false;
   PmixService service_;
   std::string audit_module_;
   std::optional<ClientListener> clients_;

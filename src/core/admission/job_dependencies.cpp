@@ -21,12 +21,12 @@ JobId JobQueue::resolve_run_id(JobId id) const {
 
 bool JobQueue::depends_on_parent(const Job& job) const {
   return !get_options(job).is_detached &&
-         dependents_.contains(
-             {resolve_run_id(job.entry.spec->parent_job_id), job.entry.submission_id});
+         dependencies_.has_dependency(job.entry.submission_id,
+                                      resolve_run_id(job.entry.spec->parent_job_id));
 }
 
 std::optional<std::string> JobQueue::check_dependencies(const wire::SubmitOptionsT& options) {
-  if (pending_dependencies_.contains(options.submission_id)) return std::nullopt;
+  if (dependencies_.has_submission(options.submission_id)) return std::nullopt;
   for (const JobId job_id : options.dependency_ids) {
     if (ledger_.find_job(resolve_run_id(job_id)) != nullptr) continue;
     return fmt::format("the tree does not know job {}, which is a dependency", job_id);
@@ -35,7 +35,7 @@ std::optional<std::string> JobQueue::check_dependencies(const wire::SubmitOption
 }
 
 void JobQueue::add_dependencies(SubmissionId submission_id) {
-  if (pending_dependencies_.contains(submission_id)) return;
+  if (dependencies_.has_submission(submission_id)) return;
   wire::SubmitOptionsT& options = ledger_.get_mutable_options(submission_id);
   std::set<JobId> pending_ids;
   for (JobId& job_id : options.dependency_ids) {
@@ -52,38 +52,24 @@ void JobQueue::add_dependencies(SubmissionId submission_id) {
     options.dependency_ids = {};
     return;
   }
-  for (const JobId job_id : pending_ids) dependents_.emplace(job_id, submission_id);
-  pending_dependencies_.emplace(submission_id, std::move(pending_ids));
-}
-
-void JobQueue::remove_dependencies(SubmissionId submission_id) {
-  const auto entry = pending_dependencies_.extract(submission_id);
-  if (!entry) return;
-  for (const JobId job_id : entry.mapped()) dependents_.erase({job_id, submission_id});
+  dependencies_.add_submission(submission_id, std::move(pending_ids));
 }
 
 bool JobQueue::is_blocked(SubmissionId submission_id) const {
-  return pending_dependencies_.contains(submission_id) ||
+  return dependencies_.has_submission(submission_id) ||
          !ledger_.find_submission(submission_id)->get_options().dependency_failure.empty();
 }
 
 void JobQueue::resolve_dependents(const wire::JobEntryT& entry) {
-  std::vector<SubmissionId> submission_ids;
-  for (auto dependent = dependents_.lower_bound({entry.job_id, 0});
-       dependent != dependents_.end() && dependent->first == entry.job_id;) {
-    submission_ids.push_back(dependent->second);
-    dependent = dependents_.erase(dependent);
-  }
+  const std::vector<SubmissionId> submission_ids = dependencies_.remove_job(entry.job_id);
   if (submission_ids.empty()) return;
   if (!ledger_.find_submission(entry.submission_id)->get_options().is_detached) {
     recorder_.record_attached_result(entry);
   }
   const int exit_status = entry.result->exit_status;
   for (const SubmissionId submission_id : submission_ids) {
-    std::set<JobId>& pending_ids = pending_dependencies_.at(submission_id);
-    pending_ids.erase(entry.job_id);
-    if (exit_status == 0 && !pending_ids.empty()) continue;
-    remove_dependencies(submission_id);
+    if (exit_status == 0 && !dependencies_.get_dependencies(submission_id).empty()) continue;
+    dependencies_.remove_submission(submission_id);
     wire::SubmitOptionsT& options = ledger_.get_mutable_options(submission_id);
     options.dependency_ids = {};
     if (exit_status == 0) {

@@ -226,7 +226,7 @@ void JobQueue::finish_job(Job& job, wire::JobFinishedT result) {
       submission->unfinished_count == 0) {
     node_outcomes_.erase(entry.submission_id);
     excluded_nodes_.erase(entry.submission_id);
-    if (!submission->expects_jobs) remove_dependencies(entry.submission_id);
+    if (!submission->expects_jobs) dependencies_.remove_submission(entry.submission_id);
   }
   log_job_event(entry, "job_finished", IndexSet::from_wire(result.nodes), describe_result(result),
                 result.exit_status);

@@ -251,7 +251,7 @@ void JobQueue::close_submission(SubmissionId submission_id) {
   ledger_.set_expects_jobs(submission_id, false);
   const JobLedger::Submission* submission = ledger_.find_submission(submission_id);
   if (submission == nullptr || submission->unfinished_count == 0) {
-    remove_dependencies(submission_id);
+    dependencies_.remove_submission(submission_id);
   }
   if (submission != nullptr && submission->job_ids.empty()) {
     ledger_.release_submission(submission_id);
@@ -391,7 +391,6 @@ void JobQueue::report_waiting_jobs(SubmissionId submission_id) {
   }
   if (jobs.empty()) return;
   const Job& first = *jobs.front();
-  const auto dependencies = pending_dependencies_.find(submission_id);
   const char* resource = first.needs_drained_node ? "drained nodes to be resumed" : "free slots";
   if (first.refusal_time) resource = "dead nodes to be replaced";
   const std::string cause =
@@ -401,8 +400,9 @@ void JobQueue::report_waiting_jobs(SubmissionId submission_id) {
   const std::string text = fmt::format(
       "{}waiting for {}",
       job_ids.size() == 1 ? "" : fmt::format("{} of {} members are ", jobs.size(), job_ids.size()),
-      dependencies != pending_dependencies_.end()
-          ? fmt::format("{} other job(s) to succeed", dependencies->second.size())
+      dependencies_.has_submission(submission_id)
+          ? fmt::format("{} other job(s) to succeed",
+                        dependencies_.get_dependencies(submission_id).size())
           : cause);
   log_job_event(first.entry, "job_queued", {}, text);
   send_warning(first, text);
@@ -620,8 +620,8 @@ std::unique_ptr<wire::JobSummaryT> JobQueue::summarize_job(const wire::JobEntryT
       .start_time_ms = entry.start_time_ms,
       .end_time_ms = entry.end_time_ms,
       .priority = ledger_.get_submissions().at(entry.submission_id).get_options().priority});
-  if (blocked_jobs_.contains(entry.order) && pending_dependencies_.contains(entry.submission_id)) {
-    summary->pending_dependency_count = pending_dependencies_.at(entry.submission_id).size();
+  if (blocked_jobs_.contains(entry.order) && dependencies_.has_submission(entry.submission_id)) {
+    summary->pending_dependency_count = dependencies_.get_dependencies(entry.submission_id).size();
   }
   if (!entry.spec) {
     summary->phase = "finished";

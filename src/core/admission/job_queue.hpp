@@ -17,6 +17,7 @@
 #include "core/admission/node_pool.hpp"
 #include "core/admission/queue_recorder.hpp"
 #include "core/children/child_admission.hpp"
+#include "core/dependencies/dependency_graph.hpp"
 #include "core/join/host_index.hpp"
 #include "core/root.hpp"
 #include "core/stored_queue/stored_queue.hpp"
@@ -197,7 +198,6 @@ class JobQueue {
   // Returns the reason if the submission depends on an unknown job.
   std::optional<std::string> check_dependencies(const wire::SubmitOptionsT& options);
   void add_dependencies(SubmissionId submission_id);
-  void remove_dependencies(SubmissionId submission_id);
   bool depends_on_parent(const Job& job) const;
   bool is_blocked(SubmissionId submission_id) const;
   void resolve_dependents(const wire::JobEntryT& entry);
@@ -292,9 +292,7 @@ class JobQueue {
   std::map<QueueKey, Job*> waiting_jobs_;
   std::map<QueueKey, Job*> waiting_steps_;  // those of waiting_jobs_
   std::map<uint64_t, Job*> blocked_jobs_;   // by order
-  // The unfinished dependencies of each submission that has one, and the same by job.
-  std::map<SubmissionId, std::set<JobId>> pending_dependencies_;
-  std::set<std::pair<JobId, SubmissionId>> dependents_;
+  DependencyGraph dependencies_;
   std::deque<SubmissionId> failed_submissions_;  // whose jobs are still blocked
   bool is_failing_dependents_ = false;
   std::map<JobId, Job*> running_jobs_;           // by run id

@@ -30,7 +30,7 @@ class Daemon final : public TreeProcess {
   std::unique_ptr<RankHost> ranks_;
 };
 
-// Mirrors src/daemon/root/root_main.cpp.
+// Mirrors src/daemon/root/root_daemon.hpp.
 class ResidentRoot final : public TreeProcess {
  public:
   struct Store {

@@ -4,7 +4,7 @@
 
 namespace banyan::simulation {
 
-// The root and its launcher. Mirrors src/daemon/root/root_main.cpp.
+// The root and its launcher. Mirrors src/daemon/root/root_daemon.hpp.
 class RootProcess : public TreeProcess {
  public:
   using TreeProcess::TreeProcess;

@@ -14,6 +14,10 @@
 
 namespace banyan::membership {
 
+// With more silent nodes, an overloaded tree gets no bypass, whose new heads would be starved too,
+// and no search for a relay, whose dials would keep a starved node silent.
+inline constexpr uint32_t kMaxSilentNodeCount = 128;
+
 class OverloadDetector {
  public:
   // In `round`, a node has answered for the first time since `last_round`, over kBypassTimeout ago.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/heartbeat/overload_detector.hpp"
+
 namespace banyan::membership {
 namespace {
 
@@ -9,8 +11,6 @@ namespace {
 constexpr uint32_t kMaxUrgentBypassCount = 8;
 // The next view waits one more round for each that many silent nodes.
 constexpr uint32_t kSilentNodesPerRound = 32;
-// With more silent nodes, an overloaded tree would find the new heads starved too.
-constexpr uint32_t kMaxSilentNodeCount = 128;
 
 }  // namespace
 

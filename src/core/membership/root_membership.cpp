@@ -213,8 +213,8 @@ void RootMembership::update_suspects() {
 Frame RootMembership::make_heartbeat() {
   check_invariant(election_ || state_.sequence >= first_sequence_, "sequences grow across terms");
   sent_sequence_ = state_.sequence;
-  // The dials of all nodes would keep a starved node silent.
-  state_.unreached_nodes = is_overloaded() ? IndexSet() : prober_.find_unreached_nodes();
+  const bool allows_relay_search = !is_overloaded() || stale_nodes_.size() <= kMaxSilentNodeCount;
+  state_.unreached_nodes = allows_relay_search ? prober_.find_unreached_nodes() : IndexSet();
   if (const RelayMap relays = prober_.find_relays();
       std::exchange(state_.relays, relays) != relays) {
     callbacks_.on_relays(relays);

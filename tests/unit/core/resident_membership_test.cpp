@@ -190,6 +190,26 @@ TEST_P(ResidentMembershipTest, NodeThatOneOfManyReachesSurvives) {
   expect_no_death(cluster);
 }
 
+// The pauses begin in different rounds, so the root considers the tree overloaded.
+TEST_P(ResidentMembershipTest, NodeThatOneOfManyReachesSurvivesPausesOfOthers) {
+  constexpr uint32_t kNodeCount = 200;
+  constexpr NodeIndex kRelayNode = 143;
+  for (const bool is_resident : {false, true}) {
+    MembershipCluster cluster(kNodeCount, 8, GetParam(), is_resident);
+    cluster.start_all();
+    const auto nodes = IndexSet::from_indexes({kNodeCount - 1});
+    for (uint32_t round = 0; round < 80; ++round) {
+      if (round == 30) {
+        cluster.get_network().partition(
+            nodes, IndexSet({0, kNodeCount + 1}) - nodes - IndexSet::from_indexes({kRelayNode}));
+      }
+      cluster.get_process(7 * round % 32).pause_for(1800ms);
+      cluster.run_for(membership::kHeartbeatInterval);
+    }
+    expect_no_death(cluster);
+  }
+}
+
 TEST_P(ResidentMembershipTest, CrashCheckEndsWithTheLastRefusal) {
   MembershipCluster cluster(8, 2, GetParam(), /*is_resident=*/true);
   cluster.start_all();

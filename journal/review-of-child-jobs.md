@@ -22,9 +22,22 @@ rank, different results of one spawn, wrong sums, ranks that remained, a hang of
 | With `auto`, the loss of the node with all of a parent's ranks left its child waiting. Only a node with a live rank ended a job | Fixed: the root ends the children |
 | With `tolerate`, a child that was killed because of its requester's death counted as a survivor, so a job without any had status 0 | Fixed |
 | With `tolerate`, an Open MPI child waited in `MPI_Init` for a dead requester | Fixed: its lookup names that rank as its peer. The child then aborts, which fails the owner |
-| The same with MPICH | Open: banyan does not see the connection, so it cannot tell such a child from one that can go on |
-| MPICH waits for a child that has exited with 0 before `MPI_Init` | Open, for the same reason |
-| Open MPI returns the error only to the root if the child ends before the connection. The other ranks wait, or take the root's next spawn for theirs | Open |
-| A negative count, or 0 with Open MPI 4.1, returns an error to the root alone, and no refusal is printed | Not pursued: the call is erroneous |
+| The same with MPICH | Fixed: the death of the requester ends the child |
+| MPICH waits for a child that has exited with 0 before `MPI_Init` | Fixed: rank 0 of the child must read the port before it exits |
+| Open MPI returns the error only to the root if the child ends before the connection. The other ranks wait, or take the root's next spawn for theirs | Fixed: see below |
+| A negative count, or 0 with Open MPI 4.1, returns an error to the root alone, and no refusal is printed | Fixed for 0: the daemon refuses it. Open for a negative count, which the argument check of all three libraries rejects before any PMI call |
 
-Not checked: Intel MPI, mpi4py, real hosts, partitions, several faults in one run, and the slots of children under faults. Fences across jobs ran only inside connections and disconnections.
+## Spawns that cannot connect
+
+The rule: if the library cannot tell all ranks that a spawn has failed, the side that would wait is ended with the cause.
+
+- **Open MPI.** `ompi_dpm_connect_accept` returns from a failed lookup before the broadcast in which the other ranks wait. Ending the job always would stop a ULFM program that can
+  spawn again. With Open MPI 5 and `continue` or `tolerate`, the daemon therefore answers the lookup with the name of the child's ended rank 0. The root broadcasts it, and `PMIx_Connect` fails on all ranks.
+  Open MPI 4 has no ULFM, and is ended.
+- **MPICH's parent** waits in an accept on its own fabric, without a timeout. The child's get of `PARENT_ROOT_PORT_NAME` is the last step that banyan sees.
+- **MPICH's child.** Checking the requester only at that get was rejected on paper: a silent node is declared dead seconds later. So the requester's death always ends the child.
+  The cost is that with `continue` or `tolerate` it also ends a child that has disconnected and could go on.
+
+A death of any other rank during the connection, or of an Open MPI root after its first exchange, remains a case of the known issue about MPI calls that involve a dead rank.
+
+The check did not cover Intel MPI, mpi4py, real hosts, partitions, several faults in one run, and the slots of children under faults. Fences across jobs ran only inside connections and disconnections.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "core/job/job_family.hpp"
 #include "core/node.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/descendants.hpp"
@@ -157,6 +158,11 @@ void JobContext::abort_job(int exit_status, std::string reason) {
 // A fence would find these ranks too, but a node's ranks also wait for each other without one:
 // MPICH 5 in shared memory, and PMIx clients in the OpenPMIx library.
 void JobContext::check_ended_ranks() {
+  // The parent waits for the connection of rank 0. The root handles a death.
+  if (has_parent_port(job_.spec) && !has_read_parent_port_ && job_.exited_local_ranks.contains(0) &&
+      !job_.dead_local_ranks.contains(0)) {
+    abort_job(EXIT_FAILURE, "MPI_Comm_spawn waits for rank 0, which exited without MPI_Init");
+  }
   if ((active_ranks_ - job_.exited_local_ranks).empty()) return;
   IndexSet lost_ranks;
   for (const Rank rank : job_.exited_local_ranks.to_vector()) {

@@ -80,6 +80,8 @@ class JobContext {
   void abort_job(int exit_status, std::string reason);
   // Call it after a change of Job::exited_local_ranks.
   void check_ended_ranks();
+  // A local rank has read kParentPortKey, and connects to the parent next.
+  void record_parent_port_read() { has_read_parent_port_ = true; }
 
   // If the store is full, the next fence of `rank` fails.
   void put_value(Rank rank, std::string_view key, ByteSpan value);
@@ -150,6 +152,7 @@ class JobContext {
   Timer abort_timer_;
   bool is_aborted_ = false;
   bool has_completed_fence_ = false;
+  bool has_read_parent_port_ = false;
   std::map<std::string, os::TemporaryPath> paths_;
   std::shared_ptr<JobContext*> handle_ = std::make_shared<JobContext*>(this);  // held weakly
 };

@@ -146,6 +146,26 @@ void JobCoordinator::withdraw_unclaimed_child(Run& run) {
   withdraw_child(run, "the rank that requested it has died", SIGKILL);
 }
 
+// With the other failure policies, the requesting rank's death ends the parent, and so the child.
+void JobCoordinator::withdraw_orphaned_child(Run& run) {
+  const wire::JobSpecT& spec = run.job.spec;
+  if (!has_parent_port(spec) || !continues_after_deaths(spec) || run.phase >= Phase::kEnding) {
+    return;
+  }
+  const Run* parent = find_parent(run);
+  if (parent == nullptr) return;
+  // The parent may handle the loss of the node after the child does.
+  const bool is_lost = tree_.mesh.get_view().dead_nodes.contains(spec.child->parent_node) &&
+                       !parent->job.finished_ranks.contains(spec.child->parent_rank);
+  if (!is_lost && !parent->failed_ranks.contains(spec.child->parent_rank)) return;
+  const std::string reason = fmt::format(
+      "ended because rank {} of its parent, which spawned it, has died; MPICH and Intel MPI would "
+      "wait for that rank",
+      spec.child->parent_rank);
+  add_warning(run, reason, {});
+  withdraw_child(run, reason, SIGTERM);
+}
+
 void JobCoordinator::handle_spawn_receipt(const wire::SpawnReceiptT& receipt) {
   Run* run = find_run(receipt.child_job_id);
   if (run == nullptr) return;

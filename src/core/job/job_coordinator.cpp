@@ -307,6 +307,7 @@ void JobCoordinator::set_output_paused(bool is_paused) {
 
 void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes) {
   if (is_spawned(run.job.spec) && newly_dead_nodes.contains(run.job.spec.child->parent_node)) {
+    withdraw_orphaned_child(run);
     withdraw_unclaimed_child(run);
   }
   const IndexSet lost_nodes = newly_dead_nodes & run.job.map.get_all_nodes();

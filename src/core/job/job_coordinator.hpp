@@ -242,6 +242,7 @@ class JobCoordinator {
   void attach_child(const Run& run);
   void withdraw_child(Run& run, const std::string& reason, int signal_number);
   void withdraw_unclaimed_child(Run& run);
+  void withdraw_orphaned_child(Run& run);
   void handle_spawn_receipt(const wire::SpawnReceiptT& receipt);
   void report_spawn_error(Run& parent, Rank rank, const std::string& reason);
   void send_spawn_result(const Run& run, wire::SpawnResultT result);

@@ -56,6 +56,9 @@ void JobCoordinator::apply_failure(Run& run, const wire::FailureT& failure, bool
     run.has_unsaved_failures = true;
   }
   run.unannounced_dead_ranks |= dead_ranks - run.job.dead_ranks;
+  if (!failed_ranks.empty()) {
+    for (Run* child : list_children(run)) withdraw_orphaned_child(*child);
+  }
   if (!is_first) return;
   save_record(run);
   report_failure(run.job.id);

@@ -1,6 +1,7 @@
 // What the root keeps about a run's parent and children (job_children.cpp).
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -12,10 +13,20 @@
 
 namespace banyan {
 
-// Whether the parent of a spawned job goes on when that job is ended, or has no survivor. A parent
-// that has passed its port through PMI-1 waits for a connection, and PMI-1 cannot interrupt that.
+// The initial value in which MPICH and Intel MPI pass the requesting rank's port to the child.
+inline constexpr std::string_view kParentPortKey = "PARENT_ROOT_PORT_NAME";
+
+// Whether the job and its requesting rank connect through their library's own transport. banyan can
+// neither observe nor interrupt that, so the failure of either side ends the other.
+inline bool has_parent_port(const wire::JobSpecT& spec) {
+  return spec.child && std::ranges::any_of(spec.child->initial_values, [](const auto& pair) {
+           return pair->key == kParentPortKey;
+         });
+}
+
+// Whether the parent of a spawned job goes on when that job is ended, or has no survivor.
 inline bool does_parent_outlive(const wire::JobSpecT& spec) {
-  return continues_after_deaths(spec) && spec.child->initial_values.empty();
+  return continues_after_deaths(spec) && !has_parent_port(spec);
 }
 
 struct JobFamily {

@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "pmi/name_types.hpp"
 #include "rank_abi/pmi1_records.hpp"
 
 namespace banyan::pmi {
 namespace {
 
-constexpr uint16_t kStringType = 3;  // PMIX_STRING, whose value ends with a NUL
 // By wire::NameOperation.
 constexpr std::array<std::string_view, 3> kVerbs{"publish", "lookup", "unpublish"};
 
@@ -36,7 +36,7 @@ std::optional<wire::NameRequestT> make_name_request(wire::NameOperation operatio
   if (operation == wire::NameOperation::Publish) {
     result.names.push_back(std::make_unique<wire::PublishedNameT>(
         wire::PublishedNameT{.key = std::string(*service),
-                             .type = kStringType,
+                             .type = kPmixStringType,
                              .value = std::string(port.value_or("")) + '\0'}));
   } else {
     result.keys.emplace_back(*service);
@@ -57,7 +57,7 @@ std::string format_name_response(wire::NameOperation operation,
   if (response->names.empty()) return fmt::format("cmd={}_result rc=0\n", verb);
   const wire::PublishedNameT& name = *response->names.front();
   const std::string_view port = std::string_view(name.value).substr(0, name.value.find('\0'));
-  if (name.type != kStringType || port.size() >= pmi1::kValueCapacity ||
+  if (name.type != kPmixStringType || port.size() >= pmi1::kValueCapacity ||
       port.find('\n') != std::string_view::npos) {
     return format_error("value_is_not_a_port");
   }

@@ -5,6 +5,7 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 
+#include "core/job/job_family.hpp"
 #include "os/io/io.hpp"
 #include "os/io/socket_sender.hpp"
 #include "os/process/environment.hpp"
@@ -144,6 +145,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
       return reads_long_mapping_ ? server_.long_process_mapping_ : server_.process_mapping_;
     }
     if (key == kTopologyFileKey && !server_.topology_path_->empty()) return server_.topology_path_;
+    if (key == kParentPortKey) context_.record_parent_port_read();
     if (key == pmi1::kLocalRanksKey) return server_.local_rank_list_;
     if (key == pmi1::kStoreAccessKey && !server_.key_space_->has_misleading_keys()) {
       return server_.store_inode_;

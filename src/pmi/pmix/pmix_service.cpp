@@ -4,7 +4,6 @@
 
 #include "pmi/job_description.hpp"
 #include "pmi/pmix/open_mpi_parameters.hpp"
-#include "pmi/pmix_spawn.hpp"
 #include "rank_abi/store_layout.hpp"
 
 namespace banyan::pmi {
@@ -117,14 +116,13 @@ void PmixService::add_tree_request_handlers() {
   });
   dispatcher_.add_handler<SpawnJobT>([this](const Peer& peer, const auto& request) {
     if (!commits_.contains(request.request->rank)) return;
-    spawn_job(context_, request, [peer, id = request.request_id](std::string job_name) {
+    spawner_.spawn_job(request, [peer, id = request.request_id](std::string job_name) {
       complete_request(peer, id, {}, Bytes::move_from(std::move(job_name)));
     });
   });
   dispatcher_.add_handler<AccessNamesT>([this](const Peer& peer, const auto& request) {
     if (!commits_.contains(request.rank)) return;
-    context_.access_names(request.rank,
-                          add_parent_as_peer(context_.get_job().spec, *request.request),
+    spawner_.access_names(request.rank, *request.request,
                           [peer, id = request.request_id](const wire::NameResponseT& names) {
                             complete_request(peer, id, {}, encode_frame(make_frame(names)));
                           });

@@ -9,6 +9,7 @@
 #include "pmi/pmix/contact_file.hpp"
 #include "pmi/pmix/ownerless_gets.hpp"
 #include "pmi/pmix/remote_gets.hpp"
+#include "pmi/pmix_spawn.hpp"
 #include "wire/dispatcher.hpp"
 
 namespace banyan::pmi {
@@ -60,6 +61,7 @@ class PmixService {
   EventRouter events_;
   RemoteGets remote_gets_{context_};
   Connections connections_{context_, events_};
+  PmixSpawner spawner_{context_};
   std::map<uint64_t, Timer> fence_timers_;  // by the fence's index
   uint64_t fence_count_ = 0;
   bool has_completed_fence_ = false;

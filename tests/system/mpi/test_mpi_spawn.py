@@ -94,3 +94,79 @@ def test_death_of_the_requester_before_the_connection_ends_the_child(mpi, progra
     result = job.wait_for_exit(TIMEOUT_S)
     assert result.exit_status != 0
     assert "rank 0 on localhost (node 0) was killed by signal 9" in result.stderr
+
+
+PMI1_LIBRARIES = [
+    pytest.param(name, marks=[pytest.mark.release_only] if name == "intel" else [])
+    for name in LIBRARIES
+    if name != "openmpi5"
+]
+
+
+@pytest.mark.parametrize("program", PMI1_LIBRARIES, indirect=True)
+@pytest.mark.parametrize("policy", ["auto", "tolerate"])
+def test_child_without_mpi_leaves_no_pmi1_parent_waiting(mpi, program, policy):
+    job = mpi.start_job(f"--on-failure={policy}", "-n", 1, program, "without-mpi", 2)
+    result = job.wait_for_exit(TIMEOUT_S)
+    assert "rank 0, which exited without MPI_Init" in result.stderr
+    # An exit before all ranks of the child have started is still an error of the call.
+    is_refused = "rank 0 cannot spawn" in result.stderr
+    assert (result.exit_status, result.stdout) == ((0, "sums=-1,1\n") if is_refused else (1, ""))
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize(
+    ("program", "policy"),
+    [("openmpi4", "auto"), ("openmpi4", "tolerate"), ("openmpi5", "auto")],
+    indirect=["program"],
+)
+def test_child_without_mpi_ends_an_open_mpi_parent(mpi, program, policy):
+    job = mpi.start_job(f"--on-failure={policy}", "-n", 2, program, "without-mpi", 1)
+    job.wait_for_exit(TIMEOUT_S).assert_failure(1, "the child job ended before it connected")
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("program", ["openmpi5"], indirect=True)
+@pytest.mark.parametrize(
+    "options",
+    ["--with-ft=ulfm", "--on-failure=continue --local-nodes=2"],
+)
+def test_child_without_mpi_fails_the_spawn_on_all_open_mpi_5_ranks(mpi, program, options):
+    job = mpi.start_job(*options.split(), "-n", 2, program, "without-mpi", 1)
+    assert job.wait_for_exit(TIMEOUT_S).assert_success().stdout == 2 * "sums=-1,1\n"
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("program", ["mpich5"], indirect=True)
+@pytest.mark.parametrize(("victim", "expected_status"), [("$$", 137), ("$BANYAN_DAEMON_PID", 125)])
+def test_loss_of_the_requester_ends_a_pmi1_child(mpi, program, tmp_path, victim, expected_status):
+    # The child's MPI_Init reads the port. The requester is stopped, so it never accepts.
+    wrapper = tmp_path / "wrapper"
+    wrapper.write_text(
+        "#!/bin/bash\n"
+        f"cd {tmp_path}\n"
+        'if [ -z "$PMI_SPAWNED" ]; then\n'
+        f'  echo $$ > requester_pid; echo {victim} > victim_pid; exec -a "$0" {program} "$@"\n'
+        "fi\n"
+        f'kill -STOP $(cat requester_pid); echo ready; exec {program} "$@"\n'
+    )
+    wrapper.chmod(0o700)
+    options = ("--local-nodes=2", "--ppn=1", "--on-failure=tolerate")
+    job = mpi.start_job(*options, "-n", 1, wrapper, "quiet", 1)
+    job.wait_for_output("ready", timeout_s=TIMEOUT_S)
+    psutil.Process(int((tmp_path / "victim_pid").read_text())).kill()
+    result = job.wait_for_exit(TIMEOUT_S)
+    assert result.exit_status == expected_status
+    assert "rank 0 of its parent, which spawned it, has died" in result.stderr
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("program", [*LIBRARIES, "openmpi4"], indirect=True)
+def test_spawn_of_zero_ranks_leaves_no_rank_waiting(mpi, program, request):
+    result = mpi.start_job("-n", 2, program, "without-mpi", 0).wait_for_exit(TIMEOUT_S)
+    if request.node.callspec.params["program"] == "openmpi4":
+        assert result.exit_status == 1
+        assert "would tell only one of its ranks: maxprocs is 0" in result.stderr
+    else:
+        assert result.assert_success().stdout == 2 * "sums=-1,1\n"
+        assert "rank 0 cannot spawn" in result.stderr

@@ -48,8 +48,13 @@ std::optional<wire::pmi::SpawnJobT> make_spawn_request(InfoSpan directives,
       program.arguments.resize(std::max<size_t>(program.arguments.size(), 1));
       program.arguments.front() = source.cmd;
     }
-    if (program.arguments.empty() || source.maxprocs <= 0) return std::nullopt;
-    program.rank_count = source.maxprocs;
+    if (program.arguments.empty()) return std::nullopt;
+    // The daemon must see this refusal, because other ranks may wait for the caller.
+    if (source.maxprocs <= 0) {
+      message.request->error =
+          "maxprocs is " + std::to_string(source.maxprocs) + ", and must be at least 1";
+    }
+    program.rank_count = std::max(source.maxprocs, 0);
     append_strings(source.env, program.environment);
     if (source.cwd != nullptr) program.working_directory = source.cwd;
     auto& result =

@@ -10,7 +10,7 @@ struct SpawnOutcome {
   std::string job_name;
 };
 
-// Returns nullopt if there is no program, or one lacks a command or ranks.
+// Returns nullopt if there is no program, or one lacks a command.
 std::optional<wire::pmi::SpawnJobT> make_spawn_request(InfoSpan directives,
                                                        std::span<const pmix_app_t> programs);
 void send_spawn_request(ServiceClient& service, const ProgramHandle& caller,

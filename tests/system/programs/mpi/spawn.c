@@ -67,6 +67,10 @@ static void run_parent(const char* scenario, int count) {
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     const int first_sum = spawn_children(program_path, "quiet", count);
     printf("sums=%d,%d\n", first_sum, spawn_children(program_path, "quiet", count));
+  } else if (strcmp(scenario, "without-mpi") == 0) {
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    const int first_sum = spawn_children("true", "quiet", count);
+    printf("sums=%d,%d\n", first_sum, spawn_children(program_path, "quiet", 1));
   } else if (strcmp(scenario, "time") == 0) {
     MPI_Barrier(MPI_COMM_WORLD);
     const double start_time = MPI_Wtime();

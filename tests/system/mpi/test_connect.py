@@ -116,7 +116,10 @@ def test_loss_of_the_servers_node_during_a_connection_ends_the_client(start_job)
 @with_open_mpi_5
 def test_death_after_a_disconnection_ends_no_other_job(start_job):
     server = start_server(start_job, ["-n", 2], 2)
-    assert start_job(["-n", 2], "client", "crash").wait_for_exit(TIMEOUT_S).exit_status == 137
+    # With `auto`, the first crash ends the other rank inside MPI_Finalize. That resets its sockets,
+    # and Open MPI 5 then aborts the server.
+    client = start_job(["--on-failure=continue", "-n", 2], "client", "crash")
+    assert client.wait_for_exit(TIMEOUT_S).exit_status == 137
     assert get_lines(start_job(["-n", 2], "client")) == describe_side("client", 2, 2)
     server.wait_for_exit(TIMEOUT_S).assert_success()
 

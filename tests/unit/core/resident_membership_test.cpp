@@ -84,19 +84,21 @@ void pause_nodes_in_turn(MembershipCluster& cluster, NodeIndex end_node, Duratio
   }
 }
 
-TEST(OverloadTest, CausesFewViewsAndProlongsTheFailureTimeout) {
-  constexpr NodeIndex kLastNode = 1200;
-  MembershipCluster cluster(kLastNode + 1, 8, /*seed=*/1);
-  cluster.start_all();
-  pause_nodes_in_turn(cluster, kLastNode, 12s);
-  cluster.get_process(kLastNode).pause_for(6s);
-  cluster.run_for(7s);
-  EXPECT_LE(cluster.get_view().epoch, 5);
-  expect_no_death(cluster);
-  cluster.get_process(kLastNode).lose_machine();
-  cluster.run_for(8s);
-  EXPECT_EQ(cluster.get_view().dead_nodes, IndexSet::from_indexes({kLastNode}));
-  EXPECT_EQ(cluster.get_violations(), std::vector<std::string>());
+TEST_P(ResidentMembershipTest, OverloadCausesFewViewsAndProlongsTheFailureTimeout) {
+  for (const bool is_resident : {false, true}) {
+    constexpr NodeIndex kLastNode = 1200;
+    MembershipCluster cluster(kLastNode + 1, 8, GetParam(), is_resident);
+    cluster.start_all();
+    pause_nodes_in_turn(cluster, kLastNode, 12s);
+    cluster.get_process(kLastNode).pause_for(6s);
+    cluster.run_for(7s);
+    EXPECT_LE(cluster.get_view().epoch, 5);
+    expect_no_death(cluster);
+    cluster.get_process(kLastNode).lose_machine();
+    cluster.run_for(8s);
+    EXPECT_EQ(cluster.get_view().dead_nodes, IndexSet::from_indexes({kLastNode}));
+    EXPECT_EQ(cluster.get_violations(), std::vector<std::string>());
+  }
 }
 
 TEST_P(ResidentMembershipTest, OverloadOfAllProcessesCausesNoDeath) {

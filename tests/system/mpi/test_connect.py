@@ -113,6 +113,17 @@ def test_loss_of_the_servers_node_during_a_connection_ends_the_client(start_job)
     assert "which already ended" in result.stderr or "aborted the job" in result.stderr
 
 
+@pytest.mark.known_issue
+@pytest.mark.xfail(reason="Open MPI 5 aborts when a TCP socket is reset")
+@with_open_mpi_5
+def test_death_between_a_disconnection_and_finalization_ends_no_other_job(start_job):
+    server = start_server(start_job, ["-n", 2], 2)
+    client = start_job(["-n", 2], "client", "early_crash")
+    assert client.wait_for_exit(TIMEOUT_S).exit_status == 137
+    start_job(["-n", 2], "client").wait_for_exit(TIMEOUT_S)
+    server.wait_for_exit(TIMEOUT_S).assert_success()
+
+
 @with_open_mpi_5
 def test_death_after_a_disconnection_ends_no_other_job(start_job):
     server = start_server(start_job, ["-n", 2], 2)

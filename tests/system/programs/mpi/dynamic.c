@@ -82,6 +82,7 @@ static void connect_to_server(const char* mode) {
   MPI_Comm server;
   MPI_Comm_connect(port, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &server);
   use_connection(server, "client", 1, mode);
+  if (strcmp(mode, "early_crash") == 0) raise(SIGKILL);
   if (strcmp(mode, "crash") != 0) return;
   MPI_Finalize();  // otherwise Open MPI 5 aborts the server when a socket is reset
   raise(SIGKILL);

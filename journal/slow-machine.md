@@ -41,7 +41,7 @@ No promised deadline, workload or seed has changed. Class b lacked CPUs, and cla
 | `interrupt_waits_for_submission` | b | 2.1 s against 2 s, with 48 nodes in a batch on 2 CPUs | 4 CPUs |
 | The harness's default timeouts; the explicit ones of `test_flow_control.py`, the 512 spinning ranks, the full queue, the 2,000 launches and a scenario's start | c | They only detect hangs. The 512 ranks took 75 of 110 s | `scale_timeout` multiplies them by the slowdown, and by 3 under a sanitizer. The full queue has 40 s instead of 30 in the release build |
 | pytest's timeout, and that of a reproducer | c | `test_1000_jobs_leak_nothing` took 101 of 180 s, and a reproducer 279 of 400 s | 600 s and 1,200 s |
-| All tests of `tools/run_tests.py` | b | hwloc's x86 backend runs on each CPU of the machine in turn: 33 `sched_setaffinity` calls in `banyan-pmix`. While other work overloaded 22 CPUs, 11 tests of PMIx and Slurm on other CPUs stalled for up to a minute | `HWLOC_COMPONENTS=-x86`. Plain `pytest` keeps the backend, and so does the product ([why](mpich-start.md)) |
+| All tests of `tools/run_tests.py` | b | hwloc's x86 backend runs on each CPU of the machine in turn: 33 `sched_setaffinity` calls in `banyan-pmix`. While other work overloaded 22 CPUs, 11 tests of PMIx and Slurm on other CPUs stalled for up to a minute | Unchanged. `HWLOC_COMPONENTS=-x86` was tried and removed: with that variable hwloc ignores `HWLOC_SYNTHETIC` and `HWLOC_XMLFILE`, which tests need. The product keeps the backend too ([why](mpich-start.md)) |
 | `test_calls[topology]` | | `banyan-hwloc` maps the topology at a quarter of the stack's address, which is in TSan's shadow memory. It fails under TSan and passes under ASan | Skipped only under TSan |
 
 The missed deadlines of `test_detection_bound.py` and the failover scenarios, and the false deaths after a blackout, are class b and unchanged: the bound assumes an exchange of 25 ms.

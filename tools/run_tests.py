@@ -64,8 +64,6 @@ class Build:
         self._environment = {
             **os.environ,
             "BANYAN_BUILD_DIRECTORY": str(self.directory),
-            # hwloc's x86 backend runs on each CPU in turn, also on those that other tests overload.
-            "HWLOC_COMPONENTS": "-x86",
             # UBSan ignores log_path beside ASan; it aborts, which ASan reports with the stack.
             "ASAN_OPTIONS": f"{log_option}:handle_abort=1",
             "UBSAN_OPTIONS": f"{log_option}:abort_on_error=1:print_stacktrace=1",

@@ -94,3 +94,6 @@ and `/proc/stat` showed 31,500 s of steal time since the boot. That CPU time exc
 
 The price of the last row is coverage: a memory error that only one of TSan's tests provokes, or a race in one of ASan's, now needs `make test` with that preset alone.
 Every test still runs in the release build with its limits, and under one sanitizer unless it is `release_only`.
+
+The first whole run after that took 1,470 s for its tests and reserved 44,800 core-seconds, so the 15 minutes are still missed. It has new tests, I had raised 386 recorded loads to those of
+the last green run, and the measured slowdown was above 1.2 for a fifth of the tasks. Its 14 failures had one cause: `HWLOC_COMPONENTS` ([slow-machine.md](slow-machine.md)).

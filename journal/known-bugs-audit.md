@@ -22,7 +22,7 @@ An audit of the list that was made at 6355b8a3. It matched each entry with a tes
 | Not fixed in full | State |
 |---|---|
 | An exit on another node replaces `MPI_Abort`'s code | Fixed unless that node misses the announcement: a [failed attempt](order-of-causes.md), and the expected failure `unobserved_exit_replaces_abort` |
-| A rank that exits just before its node's crash counts as dead | The 0.3 s are 0.1 s (`paused_relay_loses_finished_rank`). No other node can know of a later exit. It is a listed limit without an expected-failure test. |
+| A rank that exits just before its node's crash counts as dead | The 0.3 s are 0.1 s (`paused_relay_loses_finished_rank`). No other node can know of a later exit. It is a listed limit, with the expected failure `exit_before_node_loss_counts_as_death`. |
 | After a limit error, later fences succeed without the dropped puts | [Documented behaviour](bugs/limit-drops-put-of-next-fence.md): the put's rank gets the error first (`earlier_fence_omits_dropped_put`) |
 
 Of the 26 hangs and refusals, 10 are still expected failures.

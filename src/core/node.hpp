@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/children/child_job_requester.hpp"
-#include "core/collectives/shutdown.hpp"
+#include "core/control/shutdown.hpp"
 #include "core/fence/fence_participant.hpp"
 #include "core/groups/group_fences.hpp"
 #include "core/job/job_runner.hpp"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/collectives/shutdown.hpp"
+#include "core/control/shutdown.hpp"
 #include "core/fence/fence_coordinator.hpp"
 #include "core/groups/group_coordinator.hpp"
 #include "core/job/job_coordinator.hpp"

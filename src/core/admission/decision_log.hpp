@@ -9,7 +9,7 @@
 #include <map>
 
 #include "core/base/event_log.hpp"
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 
 namespace banyan {
 

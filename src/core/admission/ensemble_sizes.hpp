@@ -2,7 +2,7 @@
 // because deaths and drains change the slots.
 #pragma once
 
-#include "core/collectives/record_store.hpp"
+#include "core/control/record_store.hpp"
 #include "wire/resident_generated.h"
 
 namespace banyan {

@@ -1,6 +1,6 @@
 #include "core/admission/job_ledger.hpp"
 
-#include "core/collectives/record_key.hpp"
+#include "core/control/record_key.hpp"
 #include "core/topology/job_map.hpp"
 
 namespace banyan {

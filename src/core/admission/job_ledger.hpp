@@ -9,8 +9,8 @@
 
 #include <set>
 
-#include "core/collectives/log_throttle.hpp"
-#include "core/collectives/record_store.hpp"
+#include "core/control/log_throttle.hpp"
+#include "core/control/record_store.hpp"
 #include "wire/job_ledger_generated.h"
 
 namespace banyan {

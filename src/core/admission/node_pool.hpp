@@ -6,7 +6,7 @@
 #include "core/admission/decision_log.hpp"
 #include "core/admission/rank_limits.hpp"
 #include "core/children/slot_pool.hpp"
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/topology/job_map.hpp"
 #include "wire/status_generated.h"
 

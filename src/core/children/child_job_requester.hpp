@@ -5,7 +5,7 @@
 //   up    SpawnReceipt  whether the requesting rank was alive to get the result
 #pragma once
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/job/job_table.hpp"
 #include "wire/child_job_generated.h"
 

@@ -9,7 +9,7 @@
 #include <map>
 #include <string>
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/fence/fence_proposals.hpp"
 #include "core/fence/fence_votes.hpp"
 #include "core/job/job_table.hpp"

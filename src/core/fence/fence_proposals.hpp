@@ -14,7 +14,7 @@
 
 #include <map>
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/job/job_table.hpp"
 #include "core/store/fence_id.hpp"
 #include "wire/fence_generated.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/fence/entry_queue.hpp"
 #include "core/fence/notice_relay.hpp"
 #include "core/store/preallocator.hpp"

@@ -1,7 +1,7 @@
 #include "core/groups/group_coordinator.hpp"
 
 #include "core/base/host_list_encoding.hpp"
-#include "core/collectives/record_key.hpp"
+#include "core/control/record_key.hpp"
 
 namespace banyan {
 namespace {

@@ -4,7 +4,7 @@
 // A watch is a record, so a new root reports deaths to the same jobs. A fence needs no state here.
 #pragma once
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/groups/members.hpp"
 #include "core/job/job_table.hpp"
 

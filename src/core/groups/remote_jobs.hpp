@@ -4,7 +4,7 @@
 // announcements.
 #pragma once
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/groups/members.hpp"
 #include "core/job/job_table.hpp"
 

@@ -1,7 +1,7 @@
 // Reports to the root which local ranks of one job have exited successfully.
 #pragma once
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/job/job_table.hpp"
 
 namespace banyan {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/job/job_failures.hpp"
 #include "core/job/job_family.hpp"
 #include "core/job/job_protocol.hpp"

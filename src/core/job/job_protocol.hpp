@@ -10,7 +10,7 @@
 // In a resident tree a new root continues every job (job_recovery.cpp, stdio_relay.hpp).
 #pragma once
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/job/failure_policy.hpp"
 #include "core/job/job_table.hpp"
 #include "wire/job_generated.h"

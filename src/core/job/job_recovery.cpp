@@ -9,7 +9,7 @@
 #include <csignal>
 
 #include "core/base/host_list_encoding.hpp"
-#include "core/collectives/record_key.hpp"
+#include "core/control/record_key.hpp"
 #include "core/job/job_coordinator.hpp"
 
 namespace banyan {

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/job/finish_reporter.hpp"
 #include "core/job/job_protocol.hpp"
 #include "core/job/rank_host.hpp"

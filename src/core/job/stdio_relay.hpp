@@ -17,7 +17,7 @@
 
 #include <deque>
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/job/job_protocol.hpp"
 
 namespace banyan {

@@ -11,7 +11,7 @@
 
 #include <map>
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/job/job_failures.hpp"
 #include "core/job/job_table.hpp"
 

@@ -11,7 +11,7 @@
 // The view has all that a successor needs to continue. The client repeats its request to each root.
 #pragma once
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/join/tree_hosts.hpp"
 
 namespace banyan {

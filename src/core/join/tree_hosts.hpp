@@ -2,7 +2,7 @@
 // description. The others are in one record per host, so a host that keeps returning adds none.
 #pragma once
 
-#include "core/collectives/record_store.hpp"
+#include "core/control/record_store.hpp"
 #include "wire/join_generated.h"
 #include "wire/resident_generated.h"
 

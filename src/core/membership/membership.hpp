@@ -14,7 +14,7 @@
 //   6. The nodes of a resident tree replace a silent root (core/failover/election.hpp).
 //   7. Such a tree adds and promotes nodes as it declares deaths: by a proposal and its commit.
 //
-// Heartbeats are committed apart from the replicated log (collectives/log_replicator.hpp), although
+// Heartbeats are committed apart from the replicated log (control/log_replicator.hpp), although
 // both use quorums: the log shares a thread and links with job data, which no lease may wait for.
 #pragma once
 

@@ -1,7 +1,7 @@
 // A node's requests to the root's table of names (name_table.hpp).
 #pragma once
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/job/job_table.hpp"
 #include "wire/names_generated.h"
 

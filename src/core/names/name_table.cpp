@@ -1,6 +1,6 @@
 #include "core/names/name_table.hpp"
 
-#include "core/collectives/record_key.hpp"
+#include "core/control/record_key.hpp"
 
 namespace banyan {
 namespace {

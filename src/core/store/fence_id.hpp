@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/collectives/reducer.hpp"
+#include "core/control/reducer.hpp"
 #include "wire/store_generated.h"
 
 namespace banyan {

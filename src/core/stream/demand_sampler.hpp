@@ -17,7 +17,7 @@
 
 #include <functional>
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/job/job_table.hpp"
 #include "core/stream/demand_meter.hpp"
 #include "core/stream/record_fetcher.hpp"

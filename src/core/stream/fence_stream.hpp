@@ -15,7 +15,7 @@
 // The data is durable at the success, and never repaired. A stream lasts as long as its job.
 #pragma once
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "core/stream/contribution_puller.hpp"
 #include "core/stream/demand_sampler.hpp"
 #include "core/stream/record_fetcher.hpp"

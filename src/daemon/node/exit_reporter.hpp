@@ -5,7 +5,7 @@
 // a second node gets it too, and repeats it to each root.
 #pragma once
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "net/tcp/network.hpp"
 #include "os/watchdog/watchdog.hpp"
 

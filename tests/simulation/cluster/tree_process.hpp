@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/collectives/shutdown.hpp"
+#include "core/control/shutdown.hpp"
 #include "core/membership/root_membership.hpp"
 #include "core/mesh/reliable_mesh.hpp"
 #include "core/messaging/messenger.hpp"

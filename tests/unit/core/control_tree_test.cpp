@@ -1,4 +1,4 @@
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,8 +1,8 @@
 // The records of a resident tree, through its log, across views and roots.
 #include <gtest/gtest.h>
 
-#include "core/collectives/control_tree.hpp"
-#include "core/collectives/shutdown.hpp"
+#include "core/control/control_tree.hpp"
+#include "core/control/shutdown.hpp"
 #include "support/simulated_mesh.hpp"
 #include "wire/launcher_generated.h"
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "core/collectives/control_tree.hpp"
+#include "core/control/control_tree.hpp"
 #include "support/simulated_mesh.hpp"
 #include "wire/job_generated.h"
 #include "wire/job_spec_generated.h"

@@ -13,7 +13,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "core/collectives/announcer.hpp"
+#include "core/control/announcer.hpp"
 
 namespace banyan {
 

@@ -16,7 +16,7 @@
 #include <map>
 #include <set>
 
-#include "core/collectives/segment_log.hpp"
+#include "core/control/segment_log.hpp"
 #include "core/mesh/mesh.hpp"
 
 namespace banyan {

@@ -1,4 +1,4 @@
-#include "core/collectives/log_codec.hpp"
+#include "core/control/log_codec.hpp"
 
 #include <zstd.h>
 

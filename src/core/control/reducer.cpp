@@ -1,4 +1,4 @@
-#include "core/collectives/reducer.hpp"
+#include "core/control/reducer.hpp"
 
 #include "wire/control_tree_generated.h"
 

@@ -8,7 +8,7 @@
 #include <deque>
 
 #include "core/base/scheduler.hpp"
-#include "core/collectives/log_position.hpp"
+#include "core/control/log_position.hpp"
 #include "wire/control_tree_generated.h"
 #include "wire/frame.hpp"
 

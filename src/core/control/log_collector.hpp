@@ -10,7 +10,7 @@
 
 #include <map>
 
-#include "core/collectives/log_replicator.hpp"
+#include "core/control/log_replicator.hpp"
 
 namespace banyan {
 

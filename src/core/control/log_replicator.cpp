@@ -1,4 +1,4 @@
-#include "core/collectives/log_replicator.hpp"
+#include "core/control/log_replicator.hpp"
 
 #include "core/base/invariant.hpp"
 

@@ -1,4 +1,4 @@
-#include "core/collectives/record_store.hpp"
+#include "core/control/record_store.hpp"
 
 namespace banyan {
 namespace {

@@ -1,4 +1,4 @@
-#include "core/collectives/shutdown.hpp"
+#include "core/control/shutdown.hpp"
 
 #include "core/heartbeat/timing.hpp"
 #include "wire/control_tree_generated.h"

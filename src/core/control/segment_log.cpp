@@ -1,4 +1,4 @@
-#include "core/collectives/segment_log.hpp"
+#include "core/control/segment_log.hpp"
 
 #include <algorithm>
 #include <ranges>

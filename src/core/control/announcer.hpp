@@ -9,8 +9,8 @@
 // recipient does.
 #pragma once
 
-#include "core/collectives/receipt_relay.hpp"
-#include "core/collectives/record_store.hpp"
+#include "core/control/receipt_relay.hpp"
+#include "core/control/record_store.hpp"
 
 namespace banyan {
 

@@ -1,4 +1,4 @@
-#include "core/collectives/announcer.hpp"
+#include "core/control/announcer.hpp"
 
 #include <fmt/format.h>
 

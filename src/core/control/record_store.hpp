@@ -17,8 +17,8 @@
 #include <set>
 #include <string>
 
-#include "core/collectives/log_codec.hpp"
-#include "core/collectives/log_collector.hpp"
+#include "core/control/log_codec.hpp"
+#include "core/control/log_collector.hpp"
 
 namespace banyan {
 

@@ -7,7 +7,7 @@
 #include <memory>
 #include <vector>
 
-#include "core/collectives/segment_log.hpp"
+#include "core/control/segment_log.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming): the names of zstd.h
 struct ZSTD_CCtx_s;

@@ -1,4 +1,4 @@
-#include "core/collectives/spawn_shortcut.hpp"
+#include "core/control/spawn_shortcut.hpp"
 
 #include "wire/job_generated.h"
 #include "wire/job_spec_generated.h"

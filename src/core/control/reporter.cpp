@@ -1,4 +1,4 @@
-#include "core/collectives/reporter.hpp"
+#include "core/control/reporter.hpp"
 
 namespace banyan {
 namespace {

@@ -12,8 +12,8 @@
 
 #include <set>
 
-#include "core/collectives/announcer.hpp"
-#include "core/collectives/reducer.hpp"
+#include "core/control/announcer.hpp"
+#include "core/control/reducer.hpp"
 
 namespace banyan {
 

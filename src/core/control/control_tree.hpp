@@ -1,10 +1,10 @@
 #pragma once
 
-#include "core/collectives/announcer.hpp"
-#include "core/collectives/record_store.hpp"
-#include "core/collectives/reducer.hpp"
-#include "core/collectives/reporter.hpp"
-#include "core/collectives/spawn_shortcut.hpp"
+#include "core/control/announcer.hpp"
+#include "core/control/record_store.hpp"
+#include "core/control/reducer.hpp"
+#include "core/control/reporter.hpp"
+#include "core/control/spawn_shortcut.hpp"
 
 namespace banyan {
 

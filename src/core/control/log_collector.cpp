@@ -1,4 +1,4 @@
-#include "core/collectives/log_collector.hpp"
+#include "core/control/log_collector.hpp"
 
 #include "core/base/event_log.hpp"
 

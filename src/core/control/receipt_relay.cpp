@@ -1,4 +1,4 @@
-#include "core/collectives/receipt_relay.hpp"
+#include "core/control/receipt_relay.hpp"
 
 #include "wire/control_tree_generated.h"
 

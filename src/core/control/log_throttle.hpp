@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "core/collectives/announcer.hpp"
+#include "core/control/announcer.hpp"
 
 namespace banyan {
 

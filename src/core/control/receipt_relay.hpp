@@ -8,7 +8,7 @@
 
 #include <map>
 
-#include "core/collectives/log_position.hpp"
+#include "core/control/log_position.hpp"
 #include "core/mesh/mesh.hpp"
 
 namespace banyan {

@@ -43,8 +43,6 @@ The slowest machine's CPU limits the streamed reads: on 64 VMs, about half of it
 at most 9.5 MB of memory and 1.1 MB of traffic. The largest daemon of all launches used 283 MB, which is the
 262 MB table plus 20 MiB (goal: 16 MiB).
 
-![Time against node count](../docs/scaling.svg)
-
 Below 2,000 nodes, each point is one launch on some of the same VMs:
 
 | Nodes | 16 | 64 | 250 | 1,000 |

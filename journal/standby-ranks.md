@@ -131,7 +131,7 @@ One executable selected each change at run time. Twelve trees were resident on a
 | The three, `RemoveJob` after 0.7 ms instead of 3, and the next store and port at once (kept) | 21.1 (18.8-38) | 21.8 (19.6-31) |
 
 Two of these had been rejected above: `SCHED_BATCH` on a busy machine, and the inline check from medians of 7 runs, whose noise
-exceeds the gain. This round first made a similar mistake. With the trees in a fixed order and 0.2 s apart, every tree from the
+exceeds the gain. This attempt first made a similar mistake. With the trees in a fixed order and 0.2 s apart, every tree from the
 third on was 2 ms slower, probably from an earlier tree's acknowledgements, which are delayed by 0.4 s.
 
 The inline check must not block. `RESOLVE_CACHED` alone does not ensure that, because the kernel may still revalidate the root

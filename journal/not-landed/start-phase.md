@@ -5,7 +5,7 @@
 ## Problem
 
 At 2,000 x 64 the tree commits after 0.8 s (floor 0.55), and the last rank enters the fence 1.3 s later (floor 0.3 to 0.6).
-rank-start.md has the earlier steps. This round found no design that earns its lines, and records where the time goes.
+rank-start.md has the earlier steps. This attempt found no design that earns its lines, and records where the time goes.
 
 "Model" is 24 or 30 two-core VMs with 8 x 64 ranks each, running `sparse`. "Local" is 8 x 64 on two reserved cores.
 

@@ -27,7 +27,7 @@
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "core/base/placeholders.hpp"
-#include "core/job/job_coordinator.hpp"
+#include "core/coordinator/job_coordinator.hpp"
 #include "os/process/describe_exception.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/resources.hpp"

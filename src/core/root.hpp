@@ -1,9 +1,9 @@
 #pragma once
 
 #include "core/control/shutdown.hpp"
+#include "core/coordinator/job_coordinator.hpp"
 #include "core/fence/fence_coordinator.hpp"
 #include "core/groups/group_coordinator.hpp"
-#include "core/job/job_coordinator.hpp"
 #include "core/messaging/messenger.hpp"
 #include "core/names/name_table.hpp"
 #include "core/status/rank_collector.hpp"
@@ -21,7 +21,8 @@ struct Root {
         jobs(control_tree, job_table, std::move(job_ports)),
         fences(control_tree, job_table,
                [this](JobId job_id, std::string name) {
-                 jobs.report_phase(job_id, wire::Phase::Fence, std::move(name));
+                 jobs.get_launcher_reporter().report_phase(job_id, wire::Phase::Fence,
+                                                           std::move(name));
                }),
         messenger(mesh, job_table),
         status(control_tree, job_table, jobs),

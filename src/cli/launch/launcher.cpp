@@ -7,7 +7,7 @@
 
 #include "cli/request/broadcast_files.hpp"
 #include "cli/results/summary.hpp"
-#include "core/job/job_coordinator.hpp"
+#include "core/coordinator/job_coordinator.hpp"
 #include "os/scheduling/cpu_wait.hpp"
 #include "wire/resident_generated.h"
 

@@ -10,7 +10,7 @@
 
 #include "cli/stdio/termination_signals.hpp"
 #include "cli/text/usage_error.hpp"
-#include "core/job/job_coordinator.hpp"
+#include "core/coordinator/job_coordinator.hpp"
 #include "os/io/io.hpp"
 #include "os/io/protected_files.hpp"
 

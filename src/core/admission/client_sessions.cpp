@@ -96,10 +96,10 @@ void ClientService::resume_jobs(LinkId link, SubmissionId submission_id) {
     if (!job.spec) send_after_commit(link, make_frame(*job.result));
     const auto run_id = queue_.find_run_id(job_id);
     if (!run_id) continue;
-    root_.jobs.resend_output(*run_id);
-    root_.jobs.report_failure(*run_id);
+    root_.jobs.get_output_control().resend_output(*run_id);
+    root_.jobs.get_launcher_reporter().report_failure(*run_id);
     if (root_.jobs.is_running(*run_id)) {
-      root_.jobs.report_phase(*run_id, wire::Phase::Started);
+      root_.jobs.get_launcher_reporter().report_phase(*run_id, wire::Phase::Started);
     }
   }
 }
@@ -120,7 +120,7 @@ void ClientService::consume_output(LinkId link, const wire::OutputReceiptT& rece
   if (client.submission_id == 0) return;
   client.consumed_output_count = receipt.frame_count;
   sessions_.at(client.submission_id).stall_count = 0;
-  root_.jobs.acknowledge_output(receipt.positions);
+  root_.jobs.get_output_control().acknowledge_output(receipt.positions);
 }
 
 bool ClientService::is_output_pending(SubmissionId submission_id) const {

@@ -266,7 +266,9 @@ void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
   log_job_event(
       job.entry, "job_started", map.get_all_nodes(),
       fmt::format("attempt {} with {} rank(s)", job.entry.retry_count + 1, map.get_rank_count()));
-  if (has_client) root_->jobs.report_phase(spec.job_id, wire::Phase::Admitted);
+  if (has_client) {
+    root_->jobs.get_launcher_reporter().report_phase(spec.job_id, wire::Phase::Admitted);
+  }
   root_->jobs.submit_job(std::move(spec),
                          std::chrono::milliseconds(options.launch_timeout_ms) -
                              (is_first_cold_run ? tree_launch_duration_ : Duration()));

@@ -196,7 +196,7 @@ void JobQueue::attach_resident_tree(Root& root, std::vector<uint32_t> slot_count
     wire::JobEntryT& entry = *unfinished_entry;
     Job& job =
         track_job(entry, ledger_.get_age(entry.job_id) + milliseconds(entry.previous_age_ms));
-    if (auto run = root.jobs.find_recorded_run(job.get_run_id())) {
+    if (auto run = root.jobs.get_records().find_recorded_run(job.get_run_id())) {
       entry.start_time_ms = ports_.get_wall_time_ms() - run->age / milliseconds(1);
       add_run(job, std::move(run->map), run->age);
     } else {
@@ -507,7 +507,9 @@ void JobQueue::report_input_progress(Job& job) {
 }
 
 void JobQueue::discard_output(JobId job_id) {
-  if (const auto run_id = find_run_id(job_id)) root_->jobs.discard_output(*run_id);
+  if (const auto run_id = find_run_id(job_id)) {
+    root_->jobs.get_output_control().discard_output(*run_id);
+  }
 }
 
 void JobQueue::update_nodes(ResidentNodes nodes) {

@@ -57,7 +57,7 @@ void JobQueue::attach_step(Job& job) {
 // Returns false unless it has finished the step.
 bool JobQueue::refuse_if_orphaned(Job& job) {
   if (job.parent_reservation && !job.parent_reservation->is_closed &&
-      root_->jobs.can_have_children(job.entry.spec->parent_job_id)) {
+      root_->jobs.get_child_jobs().can_have_children(job.entry.spec->parent_job_id)) {
     return false;
   }
   finish_job(job, {.exit_status = kLaunchFailureStatus, .reason = kEndedReservationReason});

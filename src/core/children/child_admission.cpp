@@ -103,14 +103,15 @@ void ChildAdmission::start_admission() {
 ChildAdmission::Usage ChildAdmission::measure_usage(JobId owner_id, const Owner& owner,
                                                     JobId requester_id) const {
   Usage usage;
-  std::vector<JobId> job_ids = jobs_.list_spawned_jobs(owner_id);
+  std::vector<JobId> job_ids = jobs_.get_child_jobs().list_spawned_jobs(owner_id);
   if (owner.held_map != nullptr) {
     add_ranks(*owner.held_map, owner.held_map->get_all_ranks(), usage.held_counts);
     job_ids.push_back(owner_id);
   }
   for (const JobId job_id : job_ids) {
     const JobMap& map = job_table_.find_job(job_id)->map;
-    const IndexSet live_ranks = map.get_all_ranks() - jobs_.get_ended_ranks(job_id);
+    const IndexSet live_ranks =
+        map.get_all_ranks() - jobs_.get_child_jobs().get_ended_ranks(job_id);
     add_ranks(map, live_ranks, usage.live_counts);
     add_ranks(map, map.get_all_ranks(), usage.total_counts);
     if (job_id != owner_id && job_id != requester_id) {
@@ -122,7 +123,8 @@ ChildAdmission::Usage ChildAdmission::measure_usage(JobId owner_id, const Owner&
 
 void ChildAdmission::update_slots(JobId owner_id) {
   if (job_table_.find_job(owner_id) == nullptr ||
-      (!borrowed_counts_.contains(owner_id) && jobs_.list_spawned_jobs(owner_id).empty())) {
+      (!borrowed_counts_.contains(owner_id) &&
+       jobs_.get_child_jobs().list_spawned_jobs(owner_id).empty())) {
     return;
   }
   const Owner owner = ports_.get_owner(owner_id);
@@ -242,13 +244,13 @@ void ChildAdmission::handle_requests() {
 
 bool ChildAdmission::handle_request(const Request& request) {
   const wire::SpawnRequestT& message = request.message;
-  if (!jobs_.is_request_open(request.origin, message)) return true;
+  if (!jobs_.get_child_jobs().is_request_open(request.origin, message)) return true;
   const Job& parent = *job_table_.find_job(message.job_id);
   std::optional<std::string> error = check_spawn_request(parent, message);
   if (measure_depth(job_table_, parent) == kMaxDepth) {
     error = fmt::format("child jobs are nested to the limit of {} levels", kMaxDepth);
   }
-  if (!jobs_.can_have_children(parent.id)) error = "the job is being ended";
+  if (!jobs_.get_child_jobs().can_have_children(parent.id)) error = "the job is being ended";
   std::vector<RankDemand> demands;
   try {
     if (!error) demands = list_demands(parent, message);
@@ -289,7 +291,8 @@ void ChildAdmission::start_child(const Job& parent, const Owner& owner, const Re
                     kMaxJobSpecSize));
     return;
   }
-  const JobId job_id = jobs_.submit_spawned_job(std::move(spec), owner.launch_timeout);
+  const JobId job_id =
+      jobs_.get_child_jobs().submit_spawned_job(std::move(spec), owner.launch_timeout);
   update_slots(owner_id);
   const Job& child = *job_table_.find_job(job_id);
   const std::string parent_name =
@@ -307,7 +310,7 @@ void ChildAdmission::refuse_request(const Job& parent, const Request& request,
                                     const std::string& reason) {
   ports_.log_event(get_owner_id(parent), "child_refused", {},
                    fmt::format("rank {}: {}", request.message.rank, reason), std::nullopt);
-  jobs_.refuse_spawn_request(request.origin, request.message, reason);
+  jobs_.get_child_jobs().refuse_spawn_request(request.origin, request.message, reason);
 }
 
 }  // namespace banyan

@@ -9,7 +9,7 @@
 
 #include "core/children/child_placement.hpp"
 #include "core/children/slot_pool.hpp"
-#include "core/job/job_coordinator.hpp"
+#include "core/coordinator/job_coordinator.hpp"
 
 namespace banyan {
 

@@ -1,4 +1,4 @@
-// What the root keeps about a run's parent and children (job_children.cpp).
+// What the root keeps about a run's parent and children (core/coordinator/child_jobs.hpp).
 #pragma once
 
 #include <algorithm>

@@ -7,7 +7,7 @@
 //   AbortJob (report), EndJob (down)        a signal, a grace period, then SIGKILL
 //   JobDrained (vote)  RemoveJob (down)     all ranks have exited and the root has their output
 //
-// In a resident tree a new root continues every job (job_recovery.cpp, stdio_relay.hpp).
+// In a resident tree a new root continues every job (run_records.hpp, stdio_relay.hpp).
 #pragma once
 
 #include "core/control/control_tree.hpp"

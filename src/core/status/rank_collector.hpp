@@ -6,7 +6,7 @@
 // The root waits neither for suspects nor beyond the query's timeout; their ranks are Unknown.
 #pragma once
 
-#include "core/job/job_coordinator.hpp"
+#include "core/coordinator/job_coordinator.hpp"
 #include "core/job/rank_host.hpp"
 #include "wire/rank_status_generated.h"
 

@@ -7,7 +7,7 @@
 // it always waits for a quorum, which a root that has been replaced never gets.
 #pragma once
 
-#include "core/job/job_coordinator.hpp"
+#include "core/coordinator/job_coordinator.hpp"
 #include "core/store/fence_id.hpp"
 #include "wire/status_generated.h"
 

@@ -87,7 +87,8 @@ void RootDaemon::run_until_exit() {
 LauncherLink::Callbacks RootDaemon::make_launcher_callbacks() {
   return {.on_frame = [this](const Frame& frame) { requests_.dispatch_frame(frame); },
           .on_finished = [this] { stop_tree(); },
-          .on_backpressure = [this](bool is_full) { root_->jobs.set_output_paused(is_full); },
+          .on_backpressure =
+              [this](bool is_full) { root_->jobs.get_output_control().set_output_paused(is_full); },
           .describe_progress = [this] { return describe_launch_progress(); },
           .flush_event_log = std::bind_front(&RootDaemon::flush_event_log, this)};
 }

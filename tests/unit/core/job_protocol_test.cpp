@@ -3,7 +3,7 @@
 
 #include <csignal>
 
-#include "core/job/job_coordinator.hpp"
+#include "core/coordinator/job_coordinator.hpp"
 #include "core/job/job_runner.hpp"
 #include "support/simulated_mesh.hpp"
 

@@ -1,11 +1,14 @@
-// The part of JobCoordinator that passes a launcher's receipts to the nodes (stdio_relay.hpp).
-//
-// The announcements are transient, because a launcher asks each new root for a ResendOutput.
-#include "core/job/job_coordinator.hpp"
+#include "core/coordinator/output_control.hpp"
 
 namespace banyan {
 
-void JobCoordinator::acknowledge_output(std::span<const wire::OutputPosition> positions) {
+void OutputControl::set_output_paused(bool is_paused) {
+  if (std::exchange(is_output_paused_, is_paused) == is_paused) return;
+  for (auto& [job_id, run] : runs_.get_runs()) run.has_recent_output = true;
+  tree_.reporter.set_output_paused(is_paused);
+}
+
+void OutputControl::acknowledge_output(std::span<const wire::OutputPosition> positions) {
   // Every recipient gets all positions of an announcement.
   constexpr size_t kMaxPositionCount = 32;
   while (!positions.empty()) {
@@ -13,7 +16,7 @@ void JobCoordinator::acknowledge_output(std::span<const wire::OutputPosition> po
     positions = positions.subspan(part.size());
     IndexSet nodes;
     for (const wire::OutputPosition& position : part) {
-      Run* run = find_run(position.job_id());
+      JobRun* run = runs_.find_run(position.job_id());
       if (run == nullptr || !run->job.map.get_all_nodes().contains(position.node())) continue;
       run->has_recent_output = true;
       nodes.insert(position.node());
@@ -24,25 +27,26 @@ void JobCoordinator::acknowledge_output(std::span<const wire::OutputPosition> po
   }
 }
 
-void JobCoordinator::resend_output(JobId job_id) {
-  Run* run = find_run(job_id);
+void OutputControl::resend_output(JobId job_id) {
+  JobRun* run = runs_.find_run(job_id);
   if (run == nullptr || run->job.spec.output_window_bytes == 0) return;
   run->has_recent_output = true;
   tree_.announcer.announce_frame(run->job.map.get_all_nodes(),
                                  make_frame(wire::ResendOutputT{.job_id = job_id}),
                                  Durability::kTransient);
-  for (const Run* child : list_children(*run)) {
+  for (const JobRun* child : runs_.list_children(*run)) {
     if (is_spawned(child->job.spec)) resend_output(child->job.id);
   }
 }
 
-void JobCoordinator::discard_output(JobId job_id) {
-  Run* run = find_run(job_id);
+void OutputControl::discard_output(JobId job_id) {
+  JobRun* run = runs_.find_run(job_id);
   if (run == nullptr || std::exchange(run->is_output_discarded, true)) return;
-  announce_frame(*run, make_frame(wire::DiscardOutputT{.job_id = job_id}));
-  add_warning(*run, "the job was ended while its output was blocked; discarding the rest", {});
-  send_warnings(*run);
-  for (const Run* child : list_children(*run)) {
+  announce_to_run(tree_, *run, make_frame(wire::DiscardOutputT{.job_id = job_id}));
+  launcher_.add_warning(*run, "the job was ended while its output was blocked; discarding the rest",
+                        {});
+  launcher_.send_warnings(*run);
+  for (const JobRun* child : runs_.list_children(*run)) {
     if (is_spawned(child->job.spec)) discard_output(child->job.id);
   }
 }

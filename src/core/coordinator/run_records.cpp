@@ -1,16 +1,6 @@
-// The part of JobCoordinator that lets a job outlive the root of a resident tree.
-//
-// The root saves a job's record before it announces what follows from a change. A new root repeats
-// the announcement of the recorded phase, which nodes that have handled it ignore. Deaths are not
-// recorded: nodes report theirs again, and the view names the rest.
-//
-// The StartJob of a job on one node does not wait for its commit. So a new root takes such a job as
-// starting, and the node's vote tells it whether that still needs a StartJob.
-#include <csignal>
+#include "core/coordinator/run_records.hpp"
 
-#include "core/base/host_list_encoding.hpp"
 #include "core/control/record_key.hpp"
-#include "core/job/job_coordinator.hpp"
 
 namespace banyan {
 namespace {
@@ -26,7 +16,7 @@ std::optional<wire::JobSpecT> find_spec(const RecordStore& records, JobId job_id
 
 }  // namespace
 
-void JobCoordinator::save_record(Run& run) {
+void RunRecords::save_record(JobRun& run) {
   run.has_unsaved_failures = false;
   if (!tree_.mesh.get_node_table().is_resident()) return;
   wire::JobRecordT record;
@@ -59,18 +49,18 @@ void JobCoordinator::save_record(Run& run) {
 }
 
 // Runs once per commit, so failures on many nodes share one update of the record.
-void JobCoordinator::save_failures() {
-  for (auto& [job_id, run] : runs_) {
+void RunRecords::save_failures() {
+  for (auto& [job_id, run] : runs_.get_runs()) {
     if (run.has_unsaved_failures) save_record(run);
   }
 }
 
-void JobCoordinator::erase_record(JobId job_id) {
+void RunRecords::erase_record(JobId job_id) {
   tree_.records.erase_record(get_record_key(job_id));
   tree_.records.erase_record(get_spec_key(job_id));
 }
 
-std::optional<JobCoordinator::RecordedRun> JobCoordinator::find_recorded_run(JobId job_id) const {
+std::optional<RecordedRun> RunRecords::find_recorded_run(JobId job_id) const {
   const auto spec = find_spec(tree_.records, job_id);
   auto map = spec ? JobMap::from_blocks(spec->reserves_slots ? spec->reserved_map : spec->map)
                   : std::nullopt;
@@ -78,8 +68,7 @@ std::optional<JobCoordinator::RecordedRun> JobCoordinator::find_recorded_run(Job
   return RecordedRun{std::move(*map), tree_.records.get_age(get_record_key(job_id))};
 }
 
-void JobCoordinator::restore_jobs() {
-  // A copy, because restore_job changes the records.
+std::vector<std::pair<wire::JobRecordT, Duration>> RunRecords::list_records() const {
   std::map<JobId, std::pair<wire::JobRecordT, Duration>> records;
   std::set<JobId> child_ids;
   for (const auto& [key, record] : tree_.records.get_records()) {
@@ -97,22 +86,24 @@ void JobCoordinator::restore_jobs() {
   for (const auto& [job_id, entry] : records) {
     if (!child_ids.contains(job_id)) job_ids.push_back(job_id);
   }
+  std::vector<std::pair<wire::JobRecordT, Duration>> sorted_records;
   for (size_t index = 0; index < job_ids.size(); ++index) {
-    const auto& [record, age] = records.at(job_ids[index]);
-    restore_job(record, age);
+    const auto& [record, age] = sorted_records.emplace_back(records.at(job_ids[index]));
     if (record.family) std::ranges::copy(record.family->child_ids, std::back_inserter(job_ids));
   }
+  return sorted_records;
 }
 
-void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
-  const Job* job = job_table_.add_job(find_spec(tree_.records, record.job_id).value());
-  if (job == nullptr) return;
-  Run& run = add_run(*job, Duration(record.launch_timeout_us), age);
+wire::JobSpecT RunRecords::get_spec(JobId job_id) const {
+  return find_spec(tree_.records, job_id).value();
+}
+
+void RunRecords::restore_state(JobRun& run, const wire::JobRecordT& record) {
   run.result = *record.result;
   run.failed_ranks = IndexSet::from_wire(run.result.dead_ranks);
   run.nodes_with_pending_exit = IndexSet::from_wire(record.nodes_with_pending_exit);
   run.killed_nodes = IndexSet::from_wire(record.killed_nodes);
-  job_table_.add_finished_ranks(job->id, IndexSet::from_wire(record.finished_ranks));
+  job_table_.add_finished_ranks(run.job.id, IndexSet::from_wire(record.finished_ranks));
   run.failures.restore_record(*record.failures);
   if (record.tolerated_deaths) run.tolerated_deaths.restore_record(*record.tolerated_deaths);
   run.warnings.restore_record(*record.warnings);
@@ -122,48 +113,6 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   }
   run.rendezvous_port = record.rendezvous_port;
   if (record.family) run.family.restore_record(*record.family);
-  if (record.is_end_requested) limit_core_dumps(run);
-  const auto repeat_spec = [&] {
-    wire::JobSpecT spec = job->spec;
-    spec.environment = ports_.get_environment(get_owner_id(*job));
-    spec.host_names = encode_host_list(get_host_names(job->map.get_all_nodes()));
-    announce_spec(run, spec);
-  };
-  switch (Phase{record.phase}) {
-    case Phase::kPreparing:
-      repeat_spec();
-      if (!run.failures.empty()) {
-        end_job(run, SIGTERM);
-      } else if (job->map.get_all_nodes().size() == 1) {
-        run.phase = Phase::kStarting;
-      }
-      break;
-    case Phase::kFinished:  // its record is erased in the same task
-      break;
-    case Phase::kStarting:
-      run.phase = Phase::kStarting;
-      if (run.awaits_prepared_vote()) {
-        repeat_spec();
-      } else {
-        announce_frame(run, make_frame(wire::StartJobT{.job_id = job->id,
-                                                       .rendezvous_port = run.rendezvous_port}));
-      }
-      break;
-    case Phase::kRunning:
-      run.phase = Phase::kRunning;
-      run.deadline_timer.cancel();
-      break;
-    case Phase::kEnding:
-      repeat_spec();  // a node that never had it would not vote
-      end_job(run, record.end_signal_number);
-      break;
-  }
-  if (run.phase != Phase::kPreparing) run.sync_points.start_series(/*error=*/std::nullopt);
-  // This root may have ended the parent before it had the child.
-  if (const Run* parent = find_parent(run); parent != nullptr && parent->phase == Phase::kEnding) {
-    end_children(parent->job.id, parent->end_signal_number);
-  }
-  handle_lost_nodes(run, tree_.mesh.get_view().dead_nodes);
 }
 
 }  // namespace banyan

@@ -1,4 +1,4 @@
-#include "core/job/job_warnings.hpp"
+#include "core/coordinator/job_warnings.hpp"
 
 #include <fmt/format.h>
 

@@ -1,7 +1,7 @@
 #include "cli/resident/confirmed_jobs.hpp"
 
 #include "cli/text/diagnostic.hpp"
-#include "core/admission/job_ledger.hpp"
+#include "core/queue/state/job_ledger.hpp"
 
 namespace banyan::cli {
 

@@ -14,9 +14,9 @@
 
 #include <set>
 
-#include "core/admission/job_queue.hpp"
 #include "core/base/transport.hpp"
 #include "core/join/join_coordinator.hpp"
+#include "core/queue/job_queue.hpp"
 #include "wire/tree_spec_generated.h"
 
 namespace banyan {

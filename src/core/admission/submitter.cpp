@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/admission/client_timing.hpp"
-#include "core/admission/input_history.hpp"
+#include "core/queue/state/input_history.hpp"
 #include "wire/job_spec_generated.h"
 
 namespace banyan {

@@ -1,5 +1,5 @@
 // A job that reserves slots has one rank, its script. The launchers that the script starts submit
-// *steps*, which run in those slots (core/admission/job_steps.cpp).
+// *steps*, which run in those slots (core/queue/job_admission.hpp).
 #pragma once
 
 #include <string_view>

@@ -1,4 +1,4 @@
-#include "core/admission/rank_limits.hpp"
+#include "core/queue/state/rank_limits.hpp"
 
 #include <gtest/gtest.h>
 

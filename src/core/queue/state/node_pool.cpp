@@ -1,4 +1,4 @@
-#include "core/admission/node_pool.hpp"
+#include "core/queue/state/node_pool.hpp"
 
 #include "core/job/slot_allocation.hpp"
 #include "wire/resident_generated.h"

@@ -3,10 +3,10 @@
 
 #include <set>
 
-#include "core/admission/decision_log.hpp"
-#include "core/admission/rank_limits.hpp"
 #include "core/children/slot_pool.hpp"
 #include "core/control/control_tree.hpp"
+#include "core/queue/state/decision_log.hpp"
+#include "core/queue/state/rank_limits.hpp"
 #include "core/topology/job_map.hpp"
 #include "wire/status_generated.h"
 

@@ -6,7 +6,7 @@
 // committed state is written.
 #pragma once
 
-#include "core/admission/job_ledger.hpp"
+#include "core/queue/state/job_ledger.hpp"
 #include "core/stored_queue/records.hpp"
 #include "wire/queue_store_generated.h"
 

@@ -1,4 +1,4 @@
-#include "core/admission/queue_recorder.hpp"
+#include "core/queue/state/queue_recorder.hpp"
 
 #include "core/job/result_message.hpp"
 

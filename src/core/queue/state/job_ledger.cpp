@@ -1,4 +1,4 @@
-#include "core/admission/job_ledger.hpp"
+#include "core/queue/state/job_ledger.hpp"
 
 #include "core/control/record_key.hpp"
 #include "core/topology/job_map.hpp"

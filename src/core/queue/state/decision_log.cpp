@@ -1,4 +1,4 @@
-#include "core/admission/decision_log.hpp"
+#include "core/queue/state/decision_log.hpp"
 
 #include "wire/job_ledger_generated.h"
 

@@ -1,0 +1,146 @@
+#include "core/queue/job_admission.hpp"
+
+#include <fmt/format.h>
+
+namespace banyan {
+namespace {
+
+// Per task, so that a death waits neither for the placement of a whole queue nor for its records.
+constexpr uint32_t kMaxStartCount = 32;
+
+}  // namespace
+
+void JobAdmission::schedule_admission() {
+  if (context_.jobs.waiting_jobs.empty()) return;
+  admission_timer_.start_unless_pending(
+      context_.throttle.is_backlog_full() ? Duration(LogThrottle::kPollInterval) : Duration(),
+      [this] { context_.throttle.is_backlog_full() ? schedule_admission() : admit_jobs(); });
+}
+
+bool JobAdmission::is_waiting_for_slots(const QueuedJob& job) const {
+  return !job.lease_timer.is_pending() && !job.needs_drained_node && !job.refusal_time &&
+         !signals_.is_suspended(job);
+}
+
+void JobAdmission::admit_steps() {
+  std::set<const SlotReservation*> full_reservations;
+  for (auto entry = context_.jobs.waiting_steps.begin();
+       entry != context_.jobs.waiting_steps.end();) {
+    const QueueKey key = entry->first;
+    QueuedJob& job = *entry->second;
+    if (!full_reservations.contains(job.parent_reservation.get()) &&
+        !oversized_jobs_.refuse_if_oversized(job) && is_waiting_for_slots(job) &&
+        context_.ports.can_start_job(job.entry.submission_id)) {
+      const auto nodes = nodes_.select_usable_nodes(job);
+      if (auto blocks = nodes ? nodes_.place_step(job, *nodes) : std::nullopt) {
+        starter_.start_run(job, std::move(*blocks));
+      } else {
+        full_reservations.insert(job.parent_reservation.get());
+      }
+    }
+    entry = context_.jobs.waiting_steps.upper_bound(key);
+  }
+}
+
+// A running job holds its slots until the attached jobs that its ranks have submitted end. These
+// children therefore precede all other jobs, which may be waiting for those slots. If every run has
+// a child and no child fits, the newest can never start. Returns false while a child waits.
+bool JobAdmission::admit_child_jobs() {
+  std::erase_if(context_.jobs.child_jobs, [this](const auto& entry) {
+    return !context_.jobs.all_jobs.contains(entry.second);
+  });
+  std::set<JobId> blocked_runs;
+  QueuedJob* newest_waiting_job = nullptr;
+  for (const auto& [order, job_id] : context_.jobs.child_jobs) {
+    QueuedJob& job = context_.jobs.all_jobs.at(job_id);
+    const JobId parent_id = context_.find_owner_run(job.entry.spec->parent_job_id);
+    if (!context_.jobs.running_jobs.contains(parent_id)) continue;
+    if (!job.run_map && !job.entry.spec->is_step) {
+      const bool is_ready = context_.jobs.waiting_jobs.contains(job.get_queue_key()) &&
+                            is_waiting_for_slots(job) &&
+                            context_.ports.can_start_job(job.entry.submission_id);
+      const auto nodes = is_ready ? nodes_.select_usable_nodes(job) : std::nullopt;
+      if (!nodes) continue;
+      if (auto blocks = context_.pool->choose_nodes(
+              job.shape, job.get_resource_class(), context_.get_options(job).reshape_run_size,
+              *nodes,
+              /*prefers_own_nodes=*/false,
+              [this] { return context_.root->jobs.get_silent_nodes(); })) {
+        starter_.start_run(job, std::move(*blocks));
+      } else {
+        newest_waiting_job = &job;
+      }
+    }
+    blocked_runs.insert(parent_id);
+  }
+  if (newest_waiting_job == nullptr) return true;
+  const auto is_blocked = [&](const auto& entry) {
+    return blocked_runs.contains(entry.first) && !entry.second->entry.is_cancelled;
+  };
+  if (std::ranges::all_of(context_.jobs.running_jobs, is_blocked)) {
+    outcomes_.finish_job(
+        *newest_waiting_job,
+        {.exit_status = kLaunchFailureStatus,
+         .reason = fmt::format(
+             "the job can never start: its {} rank(s) need slots of running jobs that all "
+             "wait for jobs which they have submitted. Start those with --reserve and "
+             "omit --tree here, or run fewer of them at once",
+             newest_waiting_job->shape.get_rank_count())});
+  }
+  return false;
+}
+
+// A job that waits for anything but slots or its launcher lets later ones pass. One that waits for
+// slots lets those of other submissions use only the nodes that it avoids.
+void JobAdmission::admit_jobs(const QueuedJob* preferred_job) {
+  if (!context_.is_admitting) return;
+  admit_steps();
+  if (!admit_child_jobs()) return;
+  std::optional<IndexSet> spare_nodes;
+  std::set<SubmissionId> passed_submissions;
+  uint32_t start_count = 0;
+  for (auto entry = context_.jobs.waiting_jobs.begin();
+       entry != context_.jobs.waiting_jobs.end();) {
+    const QueueKey key = entry->first;
+    QueuedJob& job = *(entry++)->second;
+    if (job.entry.spec->is_step || !is_waiting_for_slots(job)) continue;
+    if (passed_submissions.contains(job.entry.submission_id)) {
+      // A member with retries would fail on the spare nodes, before the retries that lead to their
+      // drain have run. Last attempts all avoid them.
+      if (job.entry.retry_count < job.entry.spec->max_retry_count) return;
+      continue;
+    }
+    if (job.is_pinned) {
+      if (!context_.pool->is_within_load_limits(job.shape, job.get_resource_class())) continue;
+      starter_.start_run(job, job.shape.get_blocks());
+    } else if (const auto nodes = nodes_.select_usable_nodes(job)) {
+      if (!context_.ports.can_start_job(job.entry.submission_id)) return;
+      auto blocks = context_.pool->choose_nodes(
+          job.shape, job.get_resource_class(), context_.get_options(job).reshape_run_size,
+          spare_nodes ? *nodes & *spare_nodes : *nodes, &job == preferred_job,
+          [this] { return context_.root->jobs.get_silent_nodes(); });
+      if (blocks) {
+        starter_.start_run(job, std::move(*blocks));
+        if (++start_count == kMaxStartCount) {
+          schedule_admission();
+          return;
+        }
+      } else {
+        const IndexSet avoided_nodes = nodes_.get_avoided_nodes(job) - *nodes;
+        spare_nodes = spare_nodes ? *spare_nodes & avoided_nodes : avoided_nodes;
+        if (spare_nodes->empty()) return;
+        passed_submissions.insert(job.entry.submission_id);
+      }
+    } else if (!oversized_jobs_.refuse_if_oversized(job)) {
+      // A job that has a new shape may fit now, and keeps its position.
+      if (nodes_.select_usable_nodes(job)) {
+        entry = context_.jobs.waiting_jobs.find(key);
+        continue;
+      }
+      job.needs_drained_node = !job.refusal_time;
+    }
+    entry = context_.jobs.waiting_jobs.upper_bound(key);
+  }
+}
+
+}  // namespace banyan

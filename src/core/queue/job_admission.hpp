@@ -1,0 +1,43 @@
+// Decides which waiting jobs start.
+//
+// A step (core/job/reservation.hpp) is an attached job whose pool is the reservation of its parent
+// run, in place of the tree. So it waits only for earlier steps of that run, and no other job waits
+// for it. Its run is a child of the parent run, which therefore keeps its slots until every step
+// has finished.
+#pragma once
+
+#include "core/queue/oversized_jobs.hpp"
+#include "core/queue/run_starter.hpp"
+
+namespace banyan {
+
+class JobAdmission {
+ public:
+  JobAdmission(QueueContext& context, NodeSelector& nodes, const JobSignals& signals,
+               JobOutcomes& outcomes, OversizedJobs& oversized_jobs, RunStarter& starter)
+      : context_(context),
+        nodes_(nodes),
+        signals_(signals),
+        outcomes_(outcomes),
+        oversized_jobs_(oversized_jobs),
+        starter_(starter) {}
+
+  // Call when QueuePorts::can_start_job may have changed.
+  void schedule_admission();
+  void admit_jobs(const QueuedJob* preferred_job = nullptr);
+
+ private:
+  bool is_waiting_for_slots(const QueuedJob& job) const;
+  void admit_steps();
+  bool admit_child_jobs();
+
+  QueueContext& context_;
+  NodeSelector& nodes_;
+  const JobSignals& signals_;
+  JobOutcomes& outcomes_;
+  OversizedJobs& oversized_jobs_;
+  RunStarter& starter_;
+  Timer admission_timer_{context_.scheduler};
+};
+
+}  // namespace banyan

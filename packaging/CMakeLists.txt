@@ -19,6 +19,10 @@ add_custom_command(
 add_custom_target(manual ALL DEPENDS banyan.1)
 add_dependencies(product manual)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/banyan.1 DESTINATION share/man/man1)
+foreach(link_name mpiexec.banyan.1 srun.banyan.1)
+  file(CREATE_LINK banyan.1 ${CMAKE_CURRENT_BINARY_DIR}/${link_name} SYMBOLIC)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${link_name} DESTINATION share/man/man1)
+endforeach()
 
 install(FILES banyan.bash DESTINATION share/bash-completion/completions RENAME banyan)
 install(FILES banyan-agent@.service DESTINATION lib/systemd/system)

@@ -131,8 +131,9 @@ def test_python_package_covers_the_api(banyan, prefix):
     assert result.stdout == "survivors [0, 1]\n" * 2, result.stderr
 
 
-def test_manual_page_names_the_options(prefix):
-    page = (prefix / "share/man/man1/banyan.1").read_text()
+@pytest.mark.parametrize("command", ["banyan", "mpiexec.banyan", "srun.banyan"])
+def test_manual_page_names_the_options(prefix, command):
+    page = (prefix / f"share/man/man1/{command}.1").read_text()
     assert '.TH "BANYAN" "1"' in page
     assert "launch-timeout" in page
     assert "#placement" not in page

@@ -32,7 +32,11 @@ std::string format_event(EventLine event) {
 
 std::set<std::string> read_file_events(const std::string& path) {
   if (!std::filesystem::is_regular_file(path)) throw UsageError("{} is not a file", path);
-  auto lines = split_event_lines(os::read_single_log_file(std::filesystem::canonical(path)));
+  const std::string content = os::read_single_log_file(std::filesystem::canonical(path));
+  auto lines = split_event_lines(content);
+  if (lines.empty() && content.find_first_not_of(" \t\r\n") != std::string::npos) {
+    throw UsageError("{} has no line of an event log; for a tree file, use --tree", path);
+  }
   remove_redundant_substitutes(lines);
   return lines;
 }

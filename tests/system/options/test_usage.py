@@ -104,6 +104,14 @@ def test_host_file_error_names_file_and_line(banyan, tmp_path):
     banyan.run_job("--hostfile", host_file, "true").assert_failure(2, f"{host_file}:3", "many")
 
 
+def test_log_refuses_a_file_without_events(banyan, tmp_path):
+    path = tmp_path / "tree"
+    path.write_text('{"format_version": 1}\n')
+    banyan.start_command(BANYAN, "log", path).wait_for_exit().assert_failure(2, "use --tree")
+    path.write_text("")
+    assert banyan.start_command(BANYAN, "log", path).wait_for_exit().assert_success().stdout == ""
+
+
 def test_version(banyan):
     result = banyan.start_command(BANYAN, "--version").wait_for_exit().assert_success()
     assert re.fullmatch(r"banyan \d+\.\d+\.\d+\n", result.stdout)

@@ -79,10 +79,12 @@ def run_trial(failure: str, program: Path, arguments: argparse.Namespace) -> flo
         try:
             wait_for_full_size()
             processes = psutil.Process(job.pid).children(recursive=True)
-            victim = random.choice([rank for rank in processes if rank.name() == program.name])
+            failing_rank = random.choice(
+                [rank for rank in processes if rank.name() == program.name]
+            )
             time.sleep(random.uniform(2, 3))  # a random phase of the heartbeat round
             failure_time_s = time.monotonic()
-            inject_failure(failure, victim)
+            inject_failure(failure, failing_rank)
             wait_for_full_size()
             return time.monotonic() - failure_time_s
         finally:

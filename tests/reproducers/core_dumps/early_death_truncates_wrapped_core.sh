@@ -43,13 +43,4 @@ if is_dumping_core; then
 fi
 wait $launcher_pid
 echo "exit status $?; expected 134"
-python3 - core* <<'PYTHON'
-import os, struct, sys
-with open(sys.argv[1], "rb") as core_file:
-    headers = core_file.read(1 << 20)
-(segment_count,) = struct.unpack_from("<H", headers, 56)
-offset, _, _, segment_size = struct.unpack_from("<4Q", headers, 64 + 56 * (segment_count - 1) + 8)
-file_size = os.path.getsize(sys.argv[1])
-print(f"the core file has {file_size} bytes; expected {offset + segment_size}")
-sys.exit(file_size < offset + segment_size)
-PYTHON
+python3 "$SUPPORT/check_core_file.py" core*

@@ -8,15 +8,4 @@ action=abort; [ "$CONTROL" = 1 ] && action=finalize
 timeout 200 "$BANYAN" run --local-nodes 2 --ppn 1 ./survivor_abort_truncates_core "${MAPPING_GIB:-512}" $action </dev/null
 [ $? = 139 ] || exit 2
 echo "the job ended after $SECONDS s"
-python3 - core* <<'PYTHON'
-import os, struct, sys
-if not os.path.exists(sys.argv[1]):
-    sys.exit(2)
-with open(sys.argv[1], "rb") as core_file:
-    headers = core_file.read(65536)
-(segment_count,) = struct.unpack_from("<H", headers, 56)
-offset, _, _, segment_size = struct.unpack_from("<4Q", headers, 64 + 56 * (segment_count - 1) + 8)
-file_size = os.path.getsize(sys.argv[1])
-print(f"the core file has {file_size} bytes; expected {offset + segment_size}")
-sys.exit(int(file_size < offset + segment_size))
-PYTHON
+python3 "$SUPPORT/check_core_file.py" core*

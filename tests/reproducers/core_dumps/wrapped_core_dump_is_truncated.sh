@@ -35,15 +35,4 @@ status=$?
 grep ^banyan errors
 [ $status = 3 ] || [ $status = 134 ] || exit 2
 echo "the job ended after $SECONDS s"
-python3 - core* <<'PYTHON'
-import os, struct, sys
-if not os.path.exists(sys.argv[1]):
-    sys.exit(2)
-with open(sys.argv[1], "rb") as core_file:
-    headers = core_file.read(1 << 20)
-(segment_count,) = struct.unpack_from("<H", headers, 56)
-offset, _, _, segment_size = struct.unpack_from("<4Q", headers, 64 + 56 * (segment_count - 1) + 8)
-file_size = os.path.getsize(sys.argv[1])
-print(f"the core file has {file_size} bytes; expected {offset + segment_size}")
-sys.exit(file_size < offset + segment_size)
-PYTHON
+python3 "$SUPPORT/check_core_file.py" core*

@@ -13,10 +13,8 @@ from cluster import (
     IS_CONTROL,
     Cluster,
     get_address,
-    read_file,
     run_case,
     run_command,
-    wait_until,
 )
 
 NODE_COUNT = 12
@@ -58,14 +56,7 @@ def find_bug():
     time.sleep(OUTAGE_S)
     change_routes(cluster, "del")
     time.sleep(4)
-    open("stop", "w").close()
-    wait_until(lambda: launcher.poll() is not None, 30)
-    cluster.print_log()
-    print(
-        f"status {launcher.poll()}, {read_file('job.err').strip()!r}; dead ranks "
-        f"{cluster.get_dead_ranks()}, expected none"
-    )
-    return launcher.poll() != 0
+    return cluster.stop_job(launcher, 30) != 0
 
 
 run_case(find_bug)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 
-from cluster import IS_CONTROL, LOGIN, Cluster, read_file, run_case, run_command
+from cluster import IS_CONTROL, LOGIN, Cluster, run_case, run_command
 
 NODE_COUNT = 6
 
@@ -29,11 +29,7 @@ def find_bug():
     chain = cluster.isolate_hosts([LOGIN])
     time.sleep(1)
     cluster.restore_packets(chain)
-    open("stop", "w").close()
-    status = launcher.wait(30)
-    cluster.print_log(30)
-    print(f"status {status}; expected 0", read_file("job.err"))
-    return status != 0
+    return cluster.stop_job(launcher, 30) != 0
 
 
 run_case(find_bug)

@@ -13,7 +13,6 @@ from cluster import (
     LOGIN,
     Cluster,
     get_address,
-    read_file,
     run_case,
     run_command,
     wait_until,
@@ -50,11 +49,7 @@ def find_bug():
     time.sleep(2.95)
     cluster.restore_packets(chain)
     time.sleep(2)  # until the failure timeout has passed
-    open("stop", "w").close()
-    status = launcher.wait(30)
-    cluster.print_log(30)
-    print(f"status {status}; expected 0", read_file("job.err"))
-    return status != 0
+    return cluster.stop_job(launcher, 30) != 0
 
 
 run_case(find_bug)

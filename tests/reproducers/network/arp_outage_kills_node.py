@@ -62,14 +62,7 @@ def find_bug():
         print(f"outage {attempt}")
         if wait_until(cluster.get_dead_ranks, 4):
             break
-    open("stop", "w").close()
-    status = launcher.wait(60)
-    cluster.print_log(6)
-    print(
-        f"status {status}, {read_file('job.err').strip()!r}; dead ranks "
-        f"{cluster.get_dead_ranks()}, expected none"
-    )
-    return status != 0
+    return cluster.stop_job(launcher, 60) != 0
 
 
 run_case(find_bug)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 
-from cluster import IS_CONTROL, Cluster, read_file, run_case, run_command, wait_until
+from cluster import IS_CONTROL, Cluster, run_case, run_command, wait_until
 
 
 def find_bug():
@@ -34,14 +34,7 @@ def find_bug():
         print(f"outage {attempt}")
         if wait_until(cluster.get_dead_ranks, 8.15):
             break
-    open("stop", "w").close()
-    status = launcher.wait(60)
-    cluster.print_log(8)
-    print(
-        f"status {status}, {read_file('job.err').strip()!r}; dead ranks "
-        f"{cluster.get_dead_ranks()}, expected none"
-    )
-    return status != 0
+    return cluster.stop_job(launcher, 60) != 0
 
 
 run_case(find_bug)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 
-from cluster import IS_CONTROL, LOGIN, Cluster, read_file, run_case, wait_until
+from cluster import IS_CONTROL, LOGIN, Cluster, run_case, wait_until
 
 
 def find_bug():
@@ -18,14 +18,7 @@ def find_bug():
     # The control blackholes only the root's paths to rack B.
     cluster.drop_packets([LOGIN] if IS_CONTROL else [LOGIN, *range(12)], [14, 15])
     wait_until(cluster.get_dead_ranks, 20)
-    open("stop", "w").close()
-    wait_until(lambda: launcher.poll() is not None, 70)
-    cluster.print_log()
-    print(
-        f"status {launcher.poll()}, {read_file('job.err').strip()!r}; dead ranks "
-        f"{cluster.get_dead_ranks()}, expected none"
-    )
-    return launcher.poll() != 0
+    return cluster.stop_job(launcher, 70) != 0
 
 
 run_case(find_bug)

@@ -1,8 +1,7 @@
 """A private cluster for the reproducers: one network namespace per host, on one bridge.
 
 Needs root, cc, ip, nft, nsenter and unshare. run_case() executes the script again in new pid, mount
-and
-network namespaces, so that the kernel removes every process, link and rule when it exits.
+and network namespaces, so that the kernel removes every process, link and rule when it exits.
 """
 
 import contextlib
@@ -215,6 +214,18 @@ class Cluster:
             "job.err"
         )
         return launcher
+
+    def stop_job(self, launcher, timeout):
+        """Tells the ranks to finish, prints the outcome, and returns the launcher's exit status,
+        or None if it is still running after `timeout`."""
+        open("stop", "w").close()
+        wait_until(lambda: launcher.poll() is not None, timeout)
+        self.print_log(30)
+        print(
+            f"status {launcher.poll()}, {read_file('job.err').strip()!r}; "
+            f"dead ranks {self.get_dead_ranks()}"
+        )
+        return launcher.poll()
 
     def read_events(self, kind):
         """Returns (time, rank, numbers) for each line of that kind that fence_loop has

@@ -68,6 +68,10 @@ class ResidentTree:
     def list_jobs(self) -> Any:
         return json.loads(self.run_command("jobs", "--json").assert_success().stdout)["jobs"]
 
+    def read_events(self, event_type: str) -> list[Any]:
+        lines = self.run_command("log", "--json").assert_success().stdout.splitlines()
+        return [event for event in map(json.loads, lines) if event["type"] == event_type]
+
     def wait_for_phases(self, *phases: str, timeout_s: float = WAIT_TIMEOUT_S) -> None:
         """Waits until the tree's jobs have exactly these phases."""
         wait_until(

@@ -110,6 +110,15 @@ def test_documented_amount_never_blocks(start_scenario, report_path, message_cou
     assert_bounded_success(job, report_path)
 
 
+def measure_saturated_peak_bytes(job, ranks, rank_count, report_path):
+    """Lets the sleeping ranks of `saturation` send, then receive. Returns the daemons' peak."""
+    wake_ranks(ranks)
+    job.wait_for_output("sleeping", count=2 * rank_count)
+    wake_ranks(ranks)
+    job.wait_for_exit(scale_timeout(120)).assert_success()
+    return json.loads(report_path.read_text())["daemon_maximum"]["peak_memory_bytes"]
+
+
 @pytest.mark.parametrize(
     ("scenario", "node_count", "ranks_per_node", "message_size"),
     [
@@ -140,11 +149,7 @@ def test_daemon_growth_with_all_windows_full(
     job.wait_for_output("sleeping", count=rank_count)
     idle_bytes = job.find_daemon(0).memory_info().rss
     ranks = job.find_ranks().values()
-    wake_ranks(ranks)
-    job.wait_for_output("sleeping", count=2 * rank_count)
-    wake_ranks(ranks)
-    job.wait_for_exit(scale_timeout(120)).assert_success()
-    peak_bytes = json.loads(report_path.read_text())["daemon_maximum"]["peak_memory_bytes"]
+    peak_bytes = measure_saturated_peak_bytes(job, ranks, rank_count, report_path)
     record_property("growth_bytes", peak_bytes - idle_bytes)
     if not IS_SANITIZER_BUILD:
         assert 8 * MIB < peak_bytes - idle_bytes < 64 * MIB
@@ -162,11 +167,7 @@ def test_daemon_growth_with_all_windows_of_many_jobs_full(banyan, report_path, r
     daemon = job.find_daemon(0)
     idle_bytes = daemon.memory_info().rss
     ranks = daemon.children()
-    wake_ranks(ranks)
-    job.wait_for_output("sleeping", count=2 * rank_count)
-    wake_ranks(ranks)
-    job.wait_for_exit(scale_timeout(120)).assert_success()
-    peak_bytes = json.loads(report_path.read_text())["daemon_maximum"]["peak_memory_bytes"]
+    peak_bytes = measure_saturated_peak_bytes(job, ranks, rank_count, report_path)
     record_property("growth_bytes", peak_bytes - idle_bytes)
     assert 8 * MIB < peak_bytes - idle_bytes < 256 * MIB
 

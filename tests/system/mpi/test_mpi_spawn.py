@@ -138,15 +138,15 @@ def test_child_without_mpi_fails_the_spawn_on_all_open_mpi_5_ranks(mpi, program,
 
 @pytest.mark.release_only
 @pytest.mark.parametrize("program", ["mpich5"], indirect=True)
-@pytest.mark.parametrize(("victim", "expected_status"), [("$$", 137), ("$BANYAN_DAEMON_PID", 125)])
-def test_loss_of_the_requester_ends_a_pmi1_child(mpi, program, tmp_path, victim, expected_status):
+@pytest.mark.parametrize(("target", "expected_status"), [("$$", 137), ("$BANYAN_DAEMON_PID", 125)])
+def test_loss_of_the_requester_ends_a_pmi1_child(mpi, program, tmp_path, target, expected_status):
     # The child's MPI_Init reads the port. The requester is stopped, so it never accepts.
     wrapper = tmp_path / "wrapper"
     wrapper.write_text(
         "#!/bin/bash\n"
         f"cd {tmp_path}\n"
         'if [ -z "$PMI_SPAWNED" ]; then\n'
-        f'  echo $$ > requester_pid; echo {victim} > victim_pid; exec -a "$0" {program} "$@"\n'
+        f'  echo $$ > requester_pid; echo {target} > target_pid; exec -a "$0" {program} "$@"\n'
         "fi\n"
         f'kill -STOP $(cat requester_pid); echo ready; exec {program} "$@"\n'
     )
@@ -154,7 +154,7 @@ def test_loss_of_the_requester_ends_a_pmi1_child(mpi, program, tmp_path, victim,
     options = ("--local-nodes=2", "--ppn=1", "--on-failure=tolerate")
     job = mpi.start_job(*options, "-n", 1, wrapper, "quiet", 1)
     job.wait_for_output("ready", timeout_s=TIMEOUT_S)
-    psutil.Process(int((tmp_path / "victim_pid").read_text())).kill()
+    psutil.Process(int((tmp_path / "target_pid").read_text())).kill()
     result = job.wait_for_exit(TIMEOUT_S)
     assert result.exit_status == expected_status
     assert "rank 0 of its parent, which spawned it, has died" in result.stderr

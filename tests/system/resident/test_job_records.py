@@ -1,7 +1,5 @@
 """The event log accounts for confirmed jobs, also after the tree's death."""
 
-import json
-
 import psutil
 import pytest
 from harness import ResidentTree, wait_until
@@ -14,8 +12,7 @@ def tree(banyan, tmp_path):
 
 
 def read_job_ids(tree, event_type):
-    lines = tree.run_command("log", "--json").assert_success().stdout.splitlines()
-    return {event["job_id"] for event in map(json.loads, lines) if event["type"] == event_type}
+    return {event["job_id"] for event in tree.read_events(event_type)}
 
 
 def test_dead_tree_leaves_submissions_and_results(tree):

@@ -13,16 +13,11 @@ def tree(banyan, tmp_path):
         yield started
 
 
-def read_events(tree, event_type):
-    lines = tree.run_command("log", "--json").assert_success().stdout.splitlines()
-    return [event for event in map(json.loads, lines) if event["type"] == event_type]
-
-
 def test_write_error_on_stdout_is_the_result_in_the_tree(tree):
     prefix = ["sh", "-c", 'exec "$@" >/dev/full', "sh"]
     for _ in range(10):
         tree.run_command("run", "-n", 1, "echo", "x", prefix=prefix).assert_failure(125, "stdout")
-    assert [event["exit_status"] for event in read_events(tree, "job_finished")] == [125] * 10
+    assert [event["exit_status"] for event in tree.read_events("job_finished")] == [125] * 10
 
 
 @pytest.mark.parametrize(("output_path", "exit_status"), [("/dev/full", 125), ("/dev/null", 0)])
@@ -46,7 +41,7 @@ def test_warning_outlives_the_root_and_the_tree(tree):
     result = tree.run_command("wait", "--report", "report", job_id).assert_success()
     (warning,) = json.loads(Path(tree.directory, "report").read_text())["warnings"]
     assert warning in result.stderr
-    assert warning in read_events(tree, "job_finished")[0]["message"]
+    assert warning in tree.read_events("job_finished")[0]["message"]
 
 
 def test_resume_refuses_a_dead_node_and_resumes_the_others(banyan, tree):
@@ -61,4 +56,4 @@ def test_resume_refuses_a_dead_node_and_resumes_the_others(banyan, tree):
     expected_message = "(node(s) 2): a dead node returns only through `banyan nodes add`"
     run_nodes_command("resume").assert_failure(125, expected_message)
     assert tree.get_status()["drained_nodes"] == []
-    assert [event["nodes"] for event in read_events(tree, "node_resumed")] == ["1"]
+    assert [event["nodes"] for event in tree.read_events("node_resumed")] == ["1"]

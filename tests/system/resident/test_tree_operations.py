@@ -21,10 +21,6 @@ def parse_events(text, event_type):
     return [event for event in events if event["type"] == event_type]
 
 
-def read_events(tree, event_type):
-    return parse_events(tree.run_command("log", "--json").assert_success().stdout, event_type)
-
-
 def list_jobs(tree):
     return json.loads(tree.run_command("jobs", "--json").assert_success().stdout)["jobs"]
 
@@ -41,7 +37,7 @@ def test_bad_node_is_drained_and_costs_no_member(tree):
     )
     options = ["--members", 18, "-n", 18, "--retries", 1]
     result = tree.run_command("run", *options, "sh", "-c", script).assert_success()
-    (event,) = read_events(tree, "node_drained")
+    (event,) = tree.read_events("node_drained")
     assert (event["hosts"], tree.get_status()["drained_nodes"]) == ("n2", [2])
     retried = [job["member_index"] for job in list_jobs(tree) if job["attempt_count"] == 2]
     assert 3 <= len(retried) <= 8
@@ -161,7 +157,7 @@ def test_drained_and_excluded_nodes_get_no_job(banyan, tree):
     assert list_jobs(tree)[-1]["hosts"] == ["n3"]
     change_nodes("resume", "--node-indexes", 2).assert_success()
     large.wait_for_exit().assert_success()
-    assert [event["hosts"] for event in read_events(tree, "node_resumed")] == ["n2"]
+    assert [event["hosts"] for event in tree.read_events("node_resumed")] == ["n2"]
 
 
 def test_kill_sends_any_signal(tree):
@@ -192,10 +188,10 @@ def test_log_has_the_causes_of_a_dead_tree(tree):
     for daemon in daemons[1:3]:
         daemon.kill()
     wait_until(lambda: not root.is_running(), "the root has no quorum")
-    assert read_events(tree, "node_failed")[0]["hosts"] == "n3"
-    assert len(read_events(tree, "root_elected")) == 1
+    assert tree.read_events("node_failed")[0]["hosts"] == "n3"
+    assert len(tree.read_events("root_elected")) == 1
     # The root's event comes first, because the end of its host's lease kills it.
-    root_event, node_event = read_events(tree, "lease_expiring")
+    root_event, node_event = tree.read_events("lease_expiring")
     assert "quorum" in root_event["message"]
     assert node_event["nodes"] == "0"
     tree.run_command("stop").assert_success()
@@ -212,9 +208,9 @@ def test_log_is_bounded(tree):
         tree.run_command("run", "true").assert_success()
         # `run` waits at most 4 s for the log's writer, which reads the old lines first.
         wait_until(lambda: not path.exists() or path.stat().st_size < 1 << 20, "the log is rotated")
-        assert len(read_events(tree, "old")) == 1
+        assert len(tree.read_events("old")) == 1
     assert sum(file.stat().st_size for file in tree.directory.glob("tree.log*")) < (4 << 20) + 9999
-    assert len(read_events(tree, "job_finished")) >= 1
+    assert len(tree.read_events("job_finished")) >= 1
 
 
 def test_root_keeps_the_events_that_it_cannot_write(banyan, tmp_path):
@@ -222,5 +218,5 @@ def test_root_keeps_the_events_that_it_cannot_write(banyan, tmp_path):
     with ResidentTree(banyan, tmp_path) as tree:
         (tmp_path / "link").replace(tmp_path / "tree.log")
         tree.run_command("run", "true").assert_success()
-        assert len(read_events(tree, "job_finished")) == 1
+        assert len(tree.read_events("job_finished")) == 1
     assert not (tmp_path / "target").exists()

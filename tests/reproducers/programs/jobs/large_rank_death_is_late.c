@@ -1,4 +1,5 @@
-/* Rank 1 touches argv[1] MiB and gets SIGKILL. Rank 0 waits in a fence, and the others compute. */
+/* Rank 1 touches argv[1] MiB and gets SIGKILL, or exits with status argv[2] before
+   banyan_finalize. Rank 0 waits in a fence, and the others compute. */
 #include "../client_common.h"
 
 #include <sys/mman.h>
@@ -14,6 +15,7 @@ int main(int argc, char** argv) {
   }
   CHECK(banyan_fence(NULL, NULL));
   const double start_time_s = get_time_s();
+  if (job.rank == 1 && argc > 2) return atoi(argv[2]);
   if (job.rank == 1) raise(SIGKILL);
   if (job.rank == 0 && banyan_fence(NULL, NULL) == BANYAN_ERR_RANKS_LOST) {
     const double delay_s = get_time_s() - start_time_s;

@@ -1,9 +1,8 @@
-// The part of ClientService that follows each submitter across links and roots.
-#include <fmt/format.h>
+#include "core/admission/client_sessions.hpp"
 
+#include <fmt/format.h>
 #include <csignal>
 
-#include "core/admission/client_service.hpp"
 #include "core/admission/client_timing.hpp"
 #include "core/admission/ensemble_sizes.hpp"
 
@@ -24,7 +23,7 @@ std::string get_absence_key(SubmissionId id) { return fmt::format("absence/{}", 
 
 // An absent launcher may have become reachable while there was no root, so it gets
 // kReconnectTimeout beyond its remaining time.
-void ClientService::restore_session(SubmissionId submission_id) {
+void ClientSessions::restore_session(SubmissionId submission_id) {
   const RecordStore& records = root_.control_tree.records;
   const std::string key = get_absence_key(submission_id);
   Duration timeout = client_timing::kSearchTimeout;
@@ -40,12 +39,12 @@ void ClientService::restore_session(SubmissionId submission_id) {
 }
 
 // In heartbeats. A link to an unreachable host stays open for 8 s or more.
-uint32_t ClientService::get_silence_count(const Session& session) const {
+uint32_t ClientSessions::get_silence_count(const Session& session) const {
   return session.link == 0 ? session.absence_count
-                           : clients_.at(session.link).unanswered_heartbeat_count;
+                           : links_.get_client(session.link).unanswered_heartbeat_count;
 }
 
-void ClientService::save_absence(SubmissionId submission_id) {
+void ClientSessions::save_absence(SubmissionId submission_id) {
   if (!root_.control_tree.mesh.get_node_table().is_resident()) return;
   queue_.get_throttle().run_task([this, submission_id] {
     const auto session = sessions_.find(submission_id);
@@ -61,26 +60,27 @@ void ClientService::save_absence(SubmissionId submission_id) {
   });
 }
 
-void ClientService::erase_absence(SubmissionId submission_id) {
+void ClientSessions::erase_absence(SubmissionId submission_id) {
   root_.control_tree.records.erase_record(get_absence_key(submission_id));
 }
 
-void ClientService::open_session(LinkId link, const wire::SubmitOptionsT& options) {
+void ClientSessions::open_session(LinkId link, const wire::SubmitOptionsT& options) {
   const SubmissionId submission_id = options.submission_id;
-  if (submission_id == 0 || clients_.at(link).submission_id != 0) return;
+  if (submission_id == 0 || links_.get_client(link).submission_id != 0) return;
   if (const auto entry = sessions_.find(submission_id);
       entry != sessions_.end() && entry->second.link != 0) {
-    close_link(entry->second.link, "it has reconnected");
+    close_link_(entry->second.link, "it has reconnected");
   }
   const bool is_new = queue_.get_ledger().find_submission(submission_id) == nullptr;
   if (auto refusal = queue_.open_submission(options)) {
-    send_after_quorum(link, make_frame(wire::SubmissionRefusedT{.reason = std::move(*refusal)}));
+    links_.send_after_quorum(link,
+                             make_frame(wire::SubmissionRefusedT{.reason = std::move(*refusal)}));
     return;
   }
   if (is_new && options.ensemble_size.rank_count() != 0) {
     save_ensemble_size(root_.control_tree.records, options.ensemble_size);
   }
-  clients_.at(link).submission_id = submission_id;
+  links_.get_client(link).submission_id = submission_id;
   Session& session = sessions_[submission_id];
   session.is_detached = options.is_detached;
   session.link = link;
@@ -90,10 +90,10 @@ void ClientService::open_session(LinkId link, const wire::SubmitOptionsT& option
 }
 
 // Repeats what an earlier link may have lost.
-void ClientService::resume_jobs(LinkId link, SubmissionId submission_id) {
+void ClientSessions::resume_jobs(LinkId link, SubmissionId submission_id) {
   for (const JobId job_id : queue_.get_ledger().find_submission(submission_id)->job_ids) {
     const wire::JobEntryT& job = *queue_.get_ledger().find_job(job_id);
-    if (!job.spec) send_after_commit(link, make_frame(*job.result));
+    if (!job.spec) links_.send_after_commit(link, make_frame(*job.result));
     const auto run_id = queue_.find_run_id(job_id);
     if (!run_id) continue;
     root_.jobs.get_output_control().resend_output(*run_id);
@@ -104,8 +104,8 @@ void ClientService::resume_jobs(LinkId link, SubmissionId submission_id) {
   }
 }
 
-void ClientService::submit_job(LinkId link, const wire::JobSpecT& spec) {
-  const SubmissionId submission_id = clients_.at(link).submission_id;
+void ClientSessions::submit_job(LinkId link, const wire::JobSpecT& spec) {
+  const SubmissionId submission_id = links_.get_client(link).submission_id;
   if (submission_id == 0) return;
   queue_.add_job(submission_id, spec);
   if (sessions_.at(submission_id).is_abandoned) {
@@ -115,23 +115,23 @@ void ClientService::submit_job(LinkId link, const wire::JobSpecT& spec) {
   }
 }
 
-void ClientService::consume_output(LinkId link, const wire::OutputReceiptT& receipt) {
-  Client& client = clients_.at(link);
+void ClientSessions::consume_output(LinkId link, const wire::OutputReceiptT& receipt) {
+  ClientState& client = links_.get_client(link);
   if (client.submission_id == 0) return;
   client.consumed_output_count = receipt.frame_count;
   sessions_.at(client.submission_id).stall_count = 0;
   root_.jobs.get_output_control().acknowledge_output(receipt.positions);
 }
 
-bool ClientService::is_output_pending(SubmissionId submission_id) const {
+bool ClientSessions::is_output_pending(SubmissionId submission_id) const {
   const auto entry = sessions_.find(submission_id);
   if (entry == sessions_.end() || entry->second.is_detached) return false;
   if (entry->second.link == 0) return true;
-  const Client& client = clients_.at(entry->second.link);
+  const ClientState& client = links_.get_client(entry->second.link);
   return client.consumed_output_count < client.sent_output_count;
 }
 
-bool ClientService::can_start_job(SubmissionId submission_id) const {
+bool ClientSessions::can_start_job(SubmissionId submission_id) const {
   if (queue_.get_ledger().find_submission(submission_id)->get_options().is_detached) return true;
   const auto session = sessions_.find(submission_id);
   if (session == sessions_.end() || session->second.link == 0 || session->second.is_abandoned) {
@@ -145,8 +145,8 @@ bool ClientService::can_start_job(SubmissionId submission_id) const {
          std::cmp_less(std::ranges::count_if(sessions_, needs_link), ports_.max_link_count);
 }
 
-void ClientService::unlink_session(Client& client, uint32_t max_absence_count,
-                                   const std::string& cause) {
+void ClientSessions::unlink_session(ClientState& client, uint32_t max_absence_count,
+                                    const std::string& cause) {
   const auto entry = sessions_.find(std::exchange(client.submission_id, 0));
   if (entry == sessions_.end()) return;
   queue_.close_submission(entry->first);
@@ -161,7 +161,7 @@ void ClientService::unlink_session(Client& client, uint32_t max_absence_count,
   session.absence_cause = cause;
 }
 
-void ClientService::abandon_jobs(SubmissionId submission_id) {
+void ClientSessions::abandon_jobs(SubmissionId submission_id) {
   Session& session = sessions_.at(submission_id);
   const JobLedger::Submission* submission = queue_.get_ledger().find_submission(submission_id);
   if (std::exchange(session.is_abandoned, true) || submission == nullptr) return;
@@ -174,14 +174,14 @@ void ClientService::abandon_jobs(SubmissionId submission_id) {
   }
 }
 
-void ClientService::end_session(SubmissionId submission_id) {
+void ClientSessions::end_session(SubmissionId submission_id) {
   abandon_jobs(submission_id);
   sessions_.erase(submission_id);
   erase_absence(submission_id);
   queue_.get_ledger().release_submission(submission_id);
 }
 
-void ClientService::check_sessions() {
+void ClientSessions::check_sessions() {
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     const SubmissionId submission_id = entry->first;
     Session& session = (entry++)->second;
@@ -202,7 +202,7 @@ void ClientService::check_sessions() {
 }
 
 // nullopt if the client needs its link. The higher the order, the longer it will wait.
-std::optional<uint64_t> ClientService::find_waiting_order(const Client& client) const {
+std::optional<uint64_t> ClientSessions::find_waiting_order(const ClientState& client) const {
   if (!client.is_waiting || client.is_dismissed) return std::nullopt;
   if (client.submission_id == 0 || sessions_.at(client.submission_id).is_detached) {
     return UINT64_MAX;
@@ -214,23 +214,32 @@ std::optional<uint64_t> ClientService::find_waiting_order(const Client& client) 
   return queue_.get_ledger().find_job(submission->job_ids.front())->order;
 }
 
-void ClientService::dismiss_surplus_clients() {
-  if (clients_.size() <= ports_.max_link_count || is_drained()) return;
-  size_t link_count = 0;
-  std::set<std::pair<uint64_t, LinkId>, std::greater<>> candidates;
-  for (const auto& [link, client] : clients_) {
-    if (client.is_waiting && !client.is_dismissed) ++link_count;
-    if (const auto order = find_waiting_order(client)) candidates.emplace(*order, link);
+void ClientSessions::record_kill(SubmissionId requester, JobId job_id) {
+  const wire::JobEntryT* job = queue_.get_ledger().find_job(job_id);
+  if (job == nullptr) return;
+  const auto session = sessions_.find(job->submission_id);
+  if (session != sessions_.end() && requester != job->submission_id) {
+    session->second.killed_jobs.insert(job_id);
   }
-  for (const auto& [order, link] : candidates) {
-    if (link_count-- <= ports_.max_link_count) return;
-    Client& client = clients_.at(link);
-    client.is_dismissed = true;
-    client.unanswered_heartbeat_count = 0;
-    unlink_session(client, client_timing::kSearchTimeout / kHeartbeatInterval,
-                   "it stopped polling");
-    send_frame(link, make_frame(wire::ReconnectLaterT{}));
-    expect_returning_clients();
+}
+
+bool ClientSessions::has_detached_session(SubmissionId submission_id) const {
+  const auto session = sessions_.find(submission_id);
+  return session != sessions_.end() && session->second.is_detached;
+}
+
+void ClientSessions::send_job_frame(SubmissionId submission_id, const Frame& frame) {
+  const bool is_result = frame.type == kFrameType<wire::JobFinished>;
+  const auto session = sessions_.find(submission_id);
+  if (session != sessions_.end() && session->second.link != 0) {
+    const LinkId link = session->second.link;
+    if (frame.type == kFrameType<wire::RankOutput>) ++links_.get_client(link).sent_output_count;
+    if (is_result || session->second.is_detached) {
+      links_.send_after_commit(link, frame);
+    } else {
+      // A slice would keep a receive buffer, with other jobs' output, for a stalled launcher.
+      links_.send_frame(link, copy_frame(frame));
+    }
   }
 }
 

@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "core/job/rank_queries.hpp"
+
 namespace banyan {
 namespace {
 
@@ -15,14 +17,6 @@ constexpr std::chrono::seconds kMpiGracePeriod{2};
 // Unacknowledged output is limited per node, so that the root holds about this much at most.
 constexpr size_t kTotalOutputWindowBytes = size_t{16} << 20;
 constexpr size_t kMaxOutputWindowBytes = size_t{1} << 20;
-
-// After a report of failures, further ones are collected for this long. If all ranks fail, the root
-// gets a bounded number of reports per second, and they leave few gaps in the dead set.
-Duration get_failure_report_interval(const Job& job) {
-  constexpr Duration kMinInterval = std::chrono::milliseconds(20);
-  constexpr Duration kIntervalPerNode = std::chrono::microseconds(60);
-  return std::max<Duration>(kMinInterval, job.map.get_all_nodes().size() * kIntervalPerNode);
-}
 
 }  // namespace
 
@@ -46,7 +40,15 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
   tree.announcer.get_dispatcher().add_handler<wire::JobSpecT>(
       [this](const wire::JobSpecT& spec) { prepare_job(spec); });
   tree.announcer.get_dispatcher().add_handler<wire::RankQueryT>(
-      [this](const wire::RankQueryT& query) { answer_rank_query(query); });
+      [this](const wire::RankQueryT& query) {
+        for (const auto& [job_id, run] : runs_) {
+          answer_rank_query(query, job_id, job_table_, *host_, tree_.reporter);
+        }
+      });
+  tree.announcer.get_dispatcher().add_handler<wire::LaunchTimedOutT>(
+      [this](const wire::LaunchTimedOutT& announcement) {
+        if (Run* run = find_run(announcement.job_id)) report_slow_launch(*run);
+      });
   tree.mesh.get_dispatcher().add_handler<wire::RanksFinishedT>(
       [this](const Sender&, const wire::RanksFinishedT& report) {
         tree_.reporter.send_report(make_frame(report));
@@ -54,7 +56,6 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
   answer_failure_announcements(tree, job_table);
   add_announcement_handler(&JobRunner::start_job);
   add_announcement_handler(&JobRunner::signal_job);
-  add_announcement_handler(&JobRunner::report_slow_launch);
   add_announcement_handler(&JobRunner::add_dead_ranks);
   add_announcement_handler(&JobRunner::defer_end);
   add_announcement_handler(&JobRunner::end_job);
@@ -71,7 +72,7 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
   tree.reporter.set_acknowledgement_handler([this] {
     update_output_pause();
     for (auto& [job_id, run] : runs_) {
-      report_failure_age(run);
+      run.events.report_failure_age();
       vote_if_drained(run);
     }
   });
@@ -79,7 +80,7 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
 
 void JobRunner::handle_new_root() {
   for (auto& [job_id, run] : runs_) {
-    for (const Frame& event : std::exchange(run.reported_events, {})) report_event(run, event);
+    run.events.repeat_events();
     if (run.is_end_deferred) defer_end(run, {.is_deferred = false});
   }
 }
@@ -110,7 +111,7 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
   if (runs_.contains(spec.job_id) || refuse_if_full(spec)) return;
   const Job* job = job_table_.add_job(spec);
   if (job == nullptr) return;
-  Run& run = runs_.try_emplace(job->id, *job, tree_, tree_.mesh.get_scheduler()).first->second;
+  Run& run = runs_.try_emplace(job->id, *job, tree_, sync_points_).first->second;
   if (tree_.mesh.get_node_table().is_resident()) run.baseline = get_statistics_();
   if (spec.time_limit_ms != 0) {
     run.time_limit_timer.start(std::chrono::milliseconds(spec.time_limit_ms),
@@ -121,7 +122,7 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
   host_->prepare_job(*job, [this, &run](const std::optional<LaunchError>& error) {
     if (run.phase != Phase::kPreparing) return;
     run.phase = Phase::kPrepared;
-    run.prepared_time = tree_.mesh.get_scheduler().get_time();
+    run.events.record_prepared_time();
     end_span(run, "prepare");
     if (error && error->shortage) {
       tree_.reporter.send_report(
@@ -135,7 +136,7 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
       return;
     }
     if (error) {
-      request_abort(run, error->exit_status, error->reason);
+      run.events.request_abort(error->exit_status, error->reason);
     } else {
       cast_prepared_vote(run);
     }
@@ -180,7 +181,7 @@ void JobRunner::start_job(Run& run, const wire::StartJobT& announcement) {
 
 void JobRunner::finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote) {
   if (error) {
-    request_abort(run, error->exit_status, error->reason);
+    run.events.request_abort(error->exit_status, error->reason);
     return;
   }
   tree_.reducer.cast_vote(get_job_vote_key(run.job.id), run.job.map.get_all_nodes(),
@@ -197,10 +198,10 @@ void JobRunner::signal_job(Run& run, const wire::SignalJobT& announcement) {
   }
 }
 
-void JobRunner::report_slow_launch(Run& run, const wire::LaunchTimedOutT& /*announcement*/) {
+void JobRunner::report_slow_launch(Run& run) {
   if (run.phase != Phase::kPreparing && run.phase != Phase::kStarting) return;
-  request_abort(
-      run, kLaunchFailureStatus,
+  run.events.request_abort(
+      kLaunchFailureStatus,
       fmt::format("the launch timeout expired while {}",
                   run.phase == Phase::kPreparing ? "checking the program and working directory"
                                                  : "starting ranks"));
@@ -241,12 +242,11 @@ void JobRunner::abort_unnotified_ranks(Run& run, uint64_t dead_ranks_epoch) {
     if (run.job.dead_ranks_epoch > dead_ranks_epoch) schedule_notification_check(run);
     return;
   }
-  report_event(
-      run, make_frame(wire::AbortJobT{
-               .job_id = run.job.id,
-               .exit_status = kLaunchFailureStatus,
-               .reason = fmt::format("ranks {} cannot be told of a death", ranks.to_short_string()),
-               .enforces_failure_policy = true}));
+  run.events.report_event(make_frame(wire::AbortJobT{
+      .job_id = run.job.id,
+      .exit_status = kLaunchFailureStatus,
+      .reason = fmt::format("ranks {} cannot be told of a death", ranks.to_short_string()),
+      .enforces_failure_policy = true}));
   if ((ranks & run.sessions.get_pmi_ranks()).empty()) return;
   run.notification_timer.start(kMpiGracePeriod, [this, &run] { kill_ranks(run); });
 }
@@ -263,6 +263,7 @@ void JobRunner::record_running_ranks(Run& run) {
 }
 
 void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {
+  run.events.record_end();
   // A new root announces the end again.
   if (std::exchange(run.end_signal_number, announcement.signal_number) ==
       announcement.signal_number) {
@@ -309,7 +310,7 @@ void JobRunner::end_span(Run& run, const char* name) {
   if (!run.job.spec.is_traced) return;
   const TimePoint start_time = run.span_start_time;
   start_span(run);
-  run.last_event_sequence = tree_.reporter.send_report(
+  run.events.report_notice(
       make_frame(wire::NodeSpanT{.job_id = run.job.id,
                                  .node = tree_.mesh.get_self(),
                                  .name = name,
@@ -327,87 +328,14 @@ void JobRunner::on_file_output_pending(JobId job_id) {
   tree_.reporter.send_report(make_frame(wire::FileOutputPendingT{.job_id = job_id}));
 }
 
-void JobRunner::add_failure(Run& run, wire::RanksFailedT failure) {
-  if (!run.first_failed_rank) run.first_failed_rank = failure.rank;
-  // The root classifies a report as a whole.
-  if (run.unreported_failures &&
-      is_tolerated(run.job.spec, *run.unreported_failures) != is_tolerated(run.job.spec, failure)) {
-    report_failures(run);
-  }
-  if (auto& batch = run.unreported_failures) {
-    batch->dead_ranks.insert(batch->dead_ranks.end(), failure.dead_ranks.begin(),
-                             failure.dead_ranks.end());
-    batch->ends_job = batch->ends_job || failure.ends_job;
-  } else {
-    batch = std::move(failure);
-  }
-  if (!run.report_timer.is_pending()) report_failures(run);
-}
-
-void JobRunner::report_event(Run& run, const Frame& event) {
-  run.reported_events.push_back(event);
-  run.last_event_sequence = tree_.reporter.send_report(event);
-  if (run.reported_events.size() > 1) return;
-  run.first_failure_sequence = run.last_event_sequence;
-  set_first_failure_time(run, tree_.mesh.get_scheduler().get_time());
-}
-
-void JobRunner::set_first_failure_time(Run& run, TimePoint time) {
-  if (run.first_failure_time) return;
-  run.first_failure_time = time;
-  run.has_failed_before_end = !run.end_signal_number;
-}
-
-void JobRunner::report_failure_age(Run& run) {
-  // The error of the root's time for a failure is less than the delay of its acknowledgement.
-  constexpr std::chrono::milliseconds kFailureTimeTolerance{25};
-  if (!run.first_failure_time || run.first_failure_sequence == 0 ||
-      tree_.reporter.get_acknowledged_sequence(Lane::kEvents) < run.first_failure_sequence) {
-    return;
-  }
-  run.first_failure_sequence = 0;
-  const Duration age = tree_.mesh.get_scheduler().get_time() - *run.first_failure_time;
-  if (age <= kFailureTimeTolerance) return;
-  wire::FailureAgeT report;
-  report.job_id = run.job.id;
-  report.age_us = age.count();
-  if (run.prepared_time && run.has_failed_before_end) {
-    report.failure_offsets = sync_points_.get_offsets(run.job.id, *run.first_failure_time);
-    report.failure_offsets.emplace_back(0, (*run.first_failure_time - *run.prepared_time).count());
-  }
-  report.term = tree_.mesh.get_view().get_term();
-  if (auto failure = unpack_header<wire::RanksFailedT>(run.reported_events.front())) {
-    report.failure = std::make_unique<wire::RanksFailedT>(std::move(*failure));
-  } else if (auto error = unpack_header<wire::AbortJobT>(run.reported_events.front())) {
-    report.error = std::make_unique<wire::AbortJobT>(std::move(*error));
-  }
-  run.last_event_sequence = tree_.reporter.send_report(make_frame(report));
-}
-
-void JobRunner::report_failures(Run& run) {
-  if (!run.unreported_failures) return;
-  run.unreported_failures->has_pending_exit = !run.pending_exit_ranks.empty();
-  report_event(run, make_frame(*run.unreported_failures));
-  run.unreported_failures.reset();
-  run.report_timer.start(get_failure_report_interval(run.job),
-                         [this, &run] { report_failures(run); });
-}
-
 void JobRunner::abort_job(JobId job_id, int exit_status, std::string reason) {
-  if (Run* run = find_run(job_id)) request_abort(*run, exit_status, std::move(reason));
-}
-
-void JobRunner::request_abort(Run& run, int exit_status, std::string reason) {
-  report_event(run,
-               make_frame(wire::AbortJobT{
-                   .job_id = run.job.id, .exit_status = exit_status, .reason = std::move(reason)}));
+  if (Run* run = find_run(job_id)) run->events.request_abort(exit_status, std::move(reason));
 }
 
 void JobRunner::on_job_warning(JobId job_id, const std::string& text) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
-  run->last_event_sequence =
-      tree_.reporter.send_report(make_frame(wire::WarningT{.job_id = job_id, .text = text}));
+  run->events.report_notice(make_frame(wire::WarningT{.job_id = job_id, .text = text}));
 }
 
 void JobRunner::on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) {
@@ -429,10 +357,10 @@ void JobRunner::report_output(JobId job_id, const Frame& frame) {
 void JobRunner::on_output_lost(JobId job_id, Rank rank, const std::string& cause) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
-  add_failure(*run, {.job_id = job_id,
-                     .rank = rank,
-                     .exit_status = kLaunchFailureStatus,
-                     .cause = "lost output: " + cause});
+  run->events.add_failure({.job_id = job_id,
+                           .rank = rank,
+                           .exit_status = kLaunchFailureStatus,
+                           .cause = "lost output: " + cause});
 }
 
 void JobRunner::update_output_pause() {
@@ -447,7 +375,7 @@ void JobRunner::on_job_drained(JobId job_id) {
   if (run->phase == Phase::kRunning) end_span(*run, "run");
   if (run->job.spec.marks_output_end) stdio_relay_.end_output(job_id);
   run->phase = Phase::kDrained;
-  report_failures(*run);
+  run->events.report_failures();
   // A job that has not started keeps its CPUs until it is removed.
   if (run->job.spec.output_window_bytes != 0 && run->has_started_ranks) {
     tree_.reducer.cast_vote(get_job_vote_key(job_id), run->job.map.get_all_nodes(),
@@ -458,16 +386,16 @@ void JobRunner::on_job_drained(JobId job_id) {
 
 void JobRunner::vote_if_drained(Run& run) {
   if (run.phase != Phase::kDrained || stdio_relay_.has_unconsumed_output(run.job.id) ||
-      tree_.reporter.get_acknowledged_sequence(Lane::kEvents) < run.last_event_sequence ||
+      run.events.has_unacknowledged_events() ||
       tree_.reporter.get_acknowledged_sequence(Lane::kOutput) < run.last_output_sequence) {
     return;
   }
-  run.usage.has_unsuccessful_node |= !run.reported_events.empty();
+  run.usage.has_unsuccessful_node |= run.events.has_reported_failure();
   run.usage.totals = run.usage.maximum = subtract_baseline(get_statistics_(), run.baseline);
   // A new root too needs the FailureAge before the vote.
   tree_.reducer.cast_vote(
       get_job_vote_key(run.job.id), run.job.map.get_all_nodes(), make_frame(run.usage),
-      run.reported_events.empty() ? VoteLifetime::kUntilRetired : VoteLifetime::kCurrentTerm);
+      run.events.has_reported_failure() ? VoteLifetime::kCurrentTerm : VoteLifetime::kUntilRetired);
 }
 
 }  // namespace banyan

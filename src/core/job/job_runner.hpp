@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/control/control_tree.hpp"
+#include "core/job/event_reporter.hpp"
 #include "core/job/finish_reporter.hpp"
 #include "core/job/job_protocol.hpp"
 #include "core/job/rank_host.hpp"
@@ -68,41 +69,28 @@ class JobRunner : public RankEvents {
   enum class Phase : uint8_t { kPreparing, kPrepared, kStarting, kRunning, kDrained };
 
   struct Run {
-    Run(const Job& job, ControlTree& tree, Scheduler& scheduler)
+    Run(const Job& job, ControlTree& tree, const SyncPointTimes& sync_points)
         : job(job),
-          report_timer(scheduler),
+          events(tree, job, sync_points),
           finish_reporter(tree, job),
-          notification_timer(scheduler),
-          time_limit_timer(scheduler),
-          kill_timer(scheduler) {}
+          notification_timer(tree.mesh.get_scheduler()),
+          time_limit_timer(tree.mesh.get_scheduler()),
+          kill_timer(tree.mesh.get_scheduler()) {}
 
     const Job& job;
     Phase phase = Phase::kPreparing;
     bool is_first_job = false;  // of this node
     bool has_started_ranks = false;
     RankSessions sessions;
-    IndexSet pending_exit_ranks;            // dead, but their processes have not exited
-    bool is_end_deferred = false;           // as in DeferEnd
-    std::optional<Rank> first_failed_rank;  // the only one that can be the job's first cause
-    wire::JobDrainedT usage;                // of the ranks that have exited
-    std::optional<wire::RanksFailedT> unreported_failures;
-    std::vector<Frame> reported_events;      // for a new root
-    std::optional<TimePoint> prepared_time;  // not after the JobPrepared vote
-    // Of the first of reported_events. The sequence is 0 once it is acknowledged.
-    std::optional<TimePoint> first_failure_time;
-    bool has_failed_before_end = false;
-    uint64_t first_failure_sequence = 0;
-    // Of this node's AbortPending.
-    TimePoint pending_abort_time;
-    uint64_t pending_abort_sequence = 0;
-    uint64_t last_event_sequence = 0;
+    bool is_end_deferred = false;  // as in DeferEnd
+    wire::JobDrainedT usage;       // of the ranks that have exited
     uint64_t last_output_sequence = 0;
     std::set<uint64_t> signal_request_ids;
     std::vector<int> early_signal_numbers;  // from a new root that has not yet sent StartJob
     std::optional<int> end_signal_number;
     TimePoint span_start_time;
     wire::Statistics baseline;  // of a resident tree: the daemon's counters before the job
-    Timer report_timer;
+    EventReporter events;
     FinishReporter finish_reporter;
     Timer notification_timer;
     Timer time_limit_timer;  // counts from the arrival of the JobSpec
@@ -118,7 +106,7 @@ class JobRunner : public RankEvents {
   void cast_prepared_vote(Run& run);
   void start_job(Run& run, const wire::StartJobT& announcement);
   void signal_job(Run& run, const wire::SignalJobT& announcement);
-  void report_slow_launch(Run& run, const wire::LaunchTimedOutT& announcement);
+  static void report_slow_launch(Run& run);
   void add_dead_ranks(Run& run, const wire::RanksDiedT& announcement);
   void defer_end(Run& run, const wire::DeferEndT& announcement);
   void schedule_notification_check(Run& run);
@@ -127,20 +115,13 @@ class JobRunner : public RankEvents {
   void end_job(Run& run, const wire::EndJobT& announcement);
   void kill_ranks(Run& run);
   void remove_job(Run& run, const wire::RemoveJobT& announcement);
-  void answer_rank_query(const wire::RankQueryT& query);
   void start_span(Run& run) const;
   // Reports the span if the job is traced, and starts the next.
   void end_span(Run& run, const char* name);
   void finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote);
-  void request_abort(Run& run, int exit_status, std::string reason);
   static bool is_death_fatal(const Run& run, Rank rank);
-  void report_death_without_status(Run& run, Rank rank);
+  static void report_death_without_status(Run& run, Rank rank);
   void end_rank(Run& run, Rank rank, RankExit exit);
-  void add_failure(Run& run, wire::RanksFailedT failure);
-  void report_failures(Run& run);
-  void report_event(Run& run, const Frame& event);
-  static void set_first_failure_time(Run& run, TimePoint time);
-  void report_failure_age(Run& run);
   void vote_if_drained(Run& run);
   void report_output(JobId job_id, const Frame& frame);
   void handle_window_change(JobId job_id, bool is_full);

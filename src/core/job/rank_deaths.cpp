@@ -44,8 +44,8 @@ bool JobRunner::is_rank_terminating(JobId job_id, Rank rank) {
 
 void JobRunner::cancel_pending_exit(JobId job_id, Rank rank) {
   Run* run = find_run(job_id);
-  if (run == nullptr || !run->pending_exit_ranks.contains(rank)) return;
-  run->pending_exit_ranks.erase(rank);
+  if (run == nullptr || !run->events.has_pending_exit(rank)) return;
+  run->events.remove_pending_exit(rank);
   report_death_without_status(*run, rank);
 }
 
@@ -67,29 +67,20 @@ void JobRunner::on_rank_finalized(JobId job_id, Rank rank, RankInterface interfa
 }
 
 void JobRunner::report_pending_abort(const wire::AbortPendingT& abort) {
-  Run* run = find_run(abort.job_id);
-  if (run == nullptr) return;
-  run->pending_abort_time = tree_.mesh.get_scheduler().get_time();
-  run->pending_abort_sequence = tree_.reporter.send_report(make_frame(abort));
+  if (Run* run = find_run(abort.job_id)) run->events.report_pending_abort(abort);
 }
 
 void JobRunner::on_rank_aborted(JobId job_id, Rank rank, int exit_code,
                                 const std::string& message) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
-  // The other nodes have not learned of the abort, so only its time orders it with their exits. An
-  // exit that has provoked it is noticed within this time.
-  constexpr std::chrono::milliseconds kProvocationDelay{50};
-  if (tree_.reporter.get_acknowledged_sequence(Lane::kEvents) < run->pending_abort_sequence) {
-    set_first_failure_time(*run, std::min<TimePoint>(run->pending_abort_time + kProvocationDelay,
-                                                     tree_.mesh.get_scheduler().get_time()));
-  }
-  add_failure(*run, {.job_id = job_id,
-                     .rank = rank,
-                     .exit_status = get_failure_status(exit_code),
-                     .cause = fmt::format("aborted the job with code {}{}{}", exit_code,
-                                          message.empty() ? "" : ": ", message),
-                     .ends_job = true});
+  run->events.record_abort_time();
+  run->events.add_failure({.job_id = job_id,
+                           .rank = rank,
+                           .exit_status = get_failure_status(exit_code),
+                           .cause = fmt::format("aborted the job with code {}{}{}", exit_code,
+                                                message.empty() ? "" : ": ", message),
+                           .ends_job = true});
 }
 
 // A script may run another MPI program after one that all ranks have left without MPI_Finalize. So
@@ -109,7 +100,7 @@ void JobRunner::report_program_death(JobId job_id, Rank rank) {
   Run* run = find_run(job_id);
   if (run == nullptr || run->job.dead_local_ranks.contains(rank)) return;
   check_invariant(!run->job.exited_local_ranks.contains(rank), "an exited rank has no session");
-  run->pending_exit_ranks.insert(rank);
+  run->events.add_pending_exit(rank);
   report_death_without_status(*run, rank);
   job_table_.mark_local_rank_dead(job_id, rank);
 }
@@ -138,12 +129,12 @@ bool JobRunner::is_death_fatal(const Run& run, Rank rank) {
 }
 
 void JobRunner::report_death_without_status(Run& run, Rank rank) {
-  add_failure(run, {.job_id = run.job.id,
-                    .dead_ranks = {{rank, 1}},
-                    .rank = rank,
-                    .exit_status = EXIT_FAILURE,
-                    .cause = kUnknownExitCause,
-                    .ends_job = is_death_fatal(run, rank)});
+  run.events.add_failure({.job_id = run.job.id,
+                          .dead_ranks = {{rank, 1}},
+                          .rank = rank,
+                          .exit_status = EXIT_FAILURE,
+                          .cause = kUnknownExitCause,
+                          .ends_job = is_death_fatal(run, rank)});
 }
 
 void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {
@@ -155,8 +146,8 @@ void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {
       exit.signal_number == 0 ? exit.exit_code : kSignalStatusBase + exit.signal_number;
   const bool is_dead = exit.signal_number != 0 || is_unfinalized || (status != 0 && !is_finalized);
   // A report has only the status of its first failure.
-  if (has_died && rank == run.first_failed_rank) report_failures(run);
-  run.pending_exit_ranks.erase(rank);
+  if (has_died && run.events.is_first_failed_rank(rank)) run.events.report_failures();
+  run.events.remove_pending_exit(rank);
   // The signal that ends the job has killed a wrapper, whose status says nothing about the death.
   if (has_died && run.end_signal_number && !exit.is_out_of_memory &&
       (exit.signal_number == *run.end_signal_number || exit.signal_number == SIGKILL)) {
@@ -169,7 +160,7 @@ void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {
         .cause = describe_exit(exit, is_unfinalized) + describe_memory_shortage(exit),
         .ends_job = is_dead && is_death_fatal(run, rank)};
     if (is_dead) failure.dead_ranks.emplace_back(rank, 1);
-    add_failure(run, std::move(failure));
+    run.events.add_failure(std::move(failure));
   }
   if (!is_dead) run.finish_reporter.schedule_report();
   job_table_.end_local_rank(run.job.id, rank, is_dead);

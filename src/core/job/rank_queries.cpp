@@ -1,5 +1,6 @@
-// The part of JobRunner that answers the RankCollector.
-#include "core/job/job_runner.hpp"
+#include "core/job/rank_queries.hpp"
+
+#include <map>
 
 namespace banyan {
 namespace {
@@ -26,19 +27,18 @@ wire::NodeRanksT make_answer(const std::vector<RankProcess>& processes,
 
 }  // namespace
 
-void JobRunner::answer_rank_query(const wire::RankQueryT& query) {
-  for (const auto& [job_id, run] : runs_) {
-    if (query.job_id != 0 && query.job_id != job_id) continue;
-    host_->inspect_ranks(
-        job_id, query.has_stacks,
-        [this, query, id = job_id, entered_ranks = job_table_.get_entered_ranks(job_id)](
-            const std::vector<RankProcess>& processes) {
-          wire::NodeRanksT answer = make_answer(processes, entered_ranks);
-          answer.query_id = query.query_id;
-          answer.job_id = id;
-          tree_.reporter.send_report(make_frame(answer));
-        });
-  }
+void answer_rank_query(const wire::RankQueryT& query, JobId job_id, const JobTable& job_table,
+                       RankHost& host, Reporter& reporter) {
+  if (query.job_id != 0 && query.job_id != job_id) return;
+  host.inspect_ranks(
+      job_id, query.has_stacks,
+      [&reporter, query, job_id, entered_ranks = job_table.get_entered_ranks(job_id)](
+          const std::vector<RankProcess>& processes) {
+        wire::NodeRanksT answer = make_answer(processes, entered_ranks);
+        answer.query_id = query.query_id;
+        answer.job_id = job_id;
+        reporter.send_report(make_frame(answer));
+      });
 }
 
 }  // namespace banyan

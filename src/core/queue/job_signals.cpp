@@ -90,7 +90,7 @@ void JobSignals::schedule_warning_signal(QueuedJob& job, Duration run_age) {
 }
 
 // A new root sends it again, and the nodes ignore the repeated request_id.
-void JobSignals::send_due_warning_signal(QueuedJob& job) {
+void JobSignals::send_due_warning_signal(QueuedJob& job) const {
   if (!job.is_warning_due || !context_.root->jobs.is_running(job.get_run_id())) return;
   job.is_warning_due = false;
   signal_job({.job_id = job.entry.job_id,

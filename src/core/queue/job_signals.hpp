@@ -17,7 +17,7 @@ class JobSignals {
   void set_submission_suspended(SubmissionId submission_id, bool is_suspended);
   void load_suspensions();
   void schedule_warning_signal(QueuedJob& job, Duration run_age);
-  void send_due_warning_signal(QueuedJob& job);
+  void send_due_warning_signal(QueuedJob& job) const;
   bool is_suspended(const QueuedJob& job) const {
     return suspended_submissions_.contains(job.entry.submission_id);
   }

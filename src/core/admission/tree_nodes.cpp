@@ -1,5 +1,4 @@
-// The part of ClientService that describes the nodes, and passes on requests to add some.
-#include "core/admission/client_service.hpp"
+#include "core/admission/tree_nodes.hpp"
 
 #include "core/base/host_list_encoding.hpp"
 
@@ -19,13 +18,13 @@ void compact_description(wire::TreeDescriptionT& description) {
 
 }  // namespace
 
-JoinCoordinator::Ports ClientService::make_join_ports() {
+JoinCoordinator::Ports TreeNodes::make_join_ports() {
   return {.request_joins = ports_.request_joins,
           // A client that learns of a join finds it in the event log.
           .send_to_client =
               [this](LinkId link, const Frame& frame) {
                 queue_.get_decision_log().run_after_write(
-                    [this, link, frame] { send_frame(link, frame); });
+                    [this, link, frame] { links_.send_frame(link, frame); });
               },
           .get_job_nodes = [this] { return queue_.find_job_nodes(); },
           .on_hosts_named =
@@ -33,35 +32,21 @@ JoinCoordinator::Ports ClientService::make_join_ports() {
                 ports_.set_event_hosts(get_host_names());
                 queue_.get_recorder().record_nodes();
               },
-          .on_promoted = std::bind_front(&ClientService::add_promoted_nodes, this)};
+          .on_promoted = std::bind_front(&TreeNodes::add_promoted_nodes, this)};
 }
 
-void ClientService::add_join_handlers() {
-  requests_.add_handler<wire::TreeOptionsRequest>(
-      [this](LinkId link, const wire::TreeOptionsRequest&) {
-        send_frame(link, make_frame(ports_.tree_options));
-      });
-  requests_.add_handler<wire::AddNodesT>([this](LinkId link, const wire::AddNodesT& request) {
-    if (is_stopping_) {
-      send_frame(link, make_frame(wire::JoinRefusedT{.reason = kStopReason}));
-    } else {
-      joins_.add_request(link, request);
-    }
-  });
-}
-
-std::vector<uint32_t> ClientService::list_slot_counts() const {
+std::vector<uint32_t> TreeNodes::list_slot_counts() const {
   const std::vector<uint32_t>& counts = joins_.get_hosts().get_slot_counts();
   return {counts.begin(), counts.begin() + root_.control_tree.mesh.get_voter_end()};
 }
 
-void ClientService::update_pool() {
+void TreeNodes::update_pool() {
   queue_.update_nodes({.slot_counts = list_slot_counts(),
                        .regular_node_count = description_.regular_node_count,
                        .spare_node_count = description_.spare_node_count});
 }
 
-Frame ClientService::make_contacts_frame(IndexRange nodes) const {
+Frame TreeNodes::make_contacts_frame(IndexRange nodes) const {
   const Mesh& mesh = root_.control_tree.mesh;
   wire::NodeContactsT contacts;
   for (const NodeIndex node : (IndexSet(nodes) - mesh.get_view().dead_nodes).to_vector()) {
@@ -74,20 +59,20 @@ Frame ClientService::make_contacts_frame(IndexRange nodes) const {
   return make_frame(contacts);
 }
 
-void ClientService::add_promoted_nodes(IndexRange nodes) {
+void TreeNodes::add_promoted_nodes(IndexRange nodes) {
   update_pool();
   const IndexSet live_nodes = IndexSet(nodes) - root_.control_tree.mesh.get_view().dead_nodes;
   if (live_nodes.empty()) return;
   queue_.get_decision_log().log_event(
       {.type = "node_added", .message = "banyan nodes add", .nodes = live_nodes});
   const Frame frame = make_contacts_frame(nodes);
-  for (const auto& [link, client] : clients_) {
-    if (client.knows_stable_protocol) send_frame(link, frame);
+  for (const auto& [link, client] : links_.get_clients()) {
+    if (client.knows_stable_protocol) links_.send_frame(link, frame);
   }
 }
 
 // Clients place jobs by it, so it omits the nodes that are still joining.
-Frame ClientService::make_description_frame(bool is_compact) const {
+Frame TreeNodes::make_description_frame(bool is_compact) const {
   const Mesh& mesh = root_.control_tree.mesh;
   const View& view = mesh.get_view();
   const IndexSet nodes({0, mesh.get_voter_end()});
@@ -108,7 +93,7 @@ Frame ClientService::make_description_frame(bool is_compact) const {
 }
 
 // Encoding the hosts of a large tree takes longer than the rest of a short job.
-const Frame& ClientService::get_description_frame() {
+const Frame& TreeNodes::get_description_frame() {
   const std::pair key(root_.control_tree.mesh.get_view().epoch, queue_.get_drained_nodes());
   if (!description_frame_ || description_key_ != key) {
     description_frame_ = make_description_frame(/*is_compact=*/true);
@@ -117,7 +102,7 @@ const Frame& ClientService::get_description_frame() {
   return *description_frame_;
 }
 
-void ClientService::complete_status(wire::TreeStatusT& status) const {
+void TreeNodes::complete_status(wire::TreeStatusT& status) const {
   const Mesh& mesh = root_.control_tree.mesh;
   status.joining_nodes =
       (mesh.get_all_nodes() - IndexSet({0, mesh.get_voter_end()}) - mesh.get_view().dead_nodes)

@@ -80,8 +80,8 @@ void banyan_abort(int exit_code, const char* message);
 
 /* A get sees the owner's value as of the last successful fence that both took part in, or a newer
    one. It never waits for a future put. *value stays valid until banyan_finalize.
-   A get may wait for the network, except with --fence-data collect. With --fence-data stream it
-   fails with BANYAN_ERR_LIMIT_EXCEEDED if the store is full. */
+   A get may wait for the network, except with --fence-data collect. A value for which the node's
+   store has no space takes the caller's memory. */
 banyan_status_t banyan_put(const char* key, const void* value, size_t size);
 banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** value, size_t* size);
 /* A hint that returns at once: the caller will get the fenced values of these ranks, or of all if

@@ -35,6 +35,6 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | Jobs and ranks | [broadcast](broadcast.md), [ensembles](ensembles.md), [gpus](gpus.md), [heartbeat-starvation](heartbeat-starvation.md), [node-variables](node-variables.md), [output-buffering](output-buffering.md), [output-inodes](output-inodes.md), [process-management](process-management.md), [queue-exceptions](queue-exceptions.md), [rank-start](rank-start.md), [resident-tree](resident-tree.md), [site-portability](site-portability.md), [small-jobs](small-jobs.md), [standby-ranks](standby-ranks.md), [startup-cost](startup-cost.md), [stdin-for-all](stdin-for-all.md), [steps](steps.md), [tolerated-deaths](tolerated-deaths.md), [upgrade-in-place](upgrade-in-place.md), [firewall-evidence](firewall-evidence.md), [order-of-causes](order-of-causes.md) |
 | MPI | [mpi-oversubscription](mpi-oversubscription.md), [mpich-start](mpich-start.md), [open-mpi-start](open-mpi-start.md), [pmi1-speed](pmi1-speed.md), [pmix-correctness](pmix-correctness.md), [pmix-speed](pmix-speed.md) |
 | Messages and links | [message-fairness](message-fairness.md), [message-latency](message-latency.md), [message-pacing](message-pacing.md), [message-tail](message-tail.md), [slow-links](slow-links.md), [tls-links](tls-links.md), [tls-records](tls-records.md), [unreachable-links](unreachable-links.md) |
-| Fences and the store | [barrier-page](barrier-page.md), [client-library](client-library.md), [collectives](collectives.md), [compression](compression.md), [store-accounting](store-accounting.md), [subset-links](subset-links.md), [table-allocation](table-allocation.md), [table-cost](table-cost.md), [table-folios](table-folios.md), [table-scans](table-scans.md) |
+| Fences and the store | [barrier-page](barrier-page.md), [client-library](client-library.md), [collectives](collectives.md), [compression](compression.md), [store-accounting](store-accounting.md), [store-bypass](store-bypass.md), [subset-links](subset-links.md), [table-allocation](table-allocation.md), [table-cost](table-cost.md), [table-folios](table-folios.md), [table-scans](table-scans.md) |
 | Tests and measurements | [where-time-goes](where-time-goes.md), [baseline](baseline.md), [ci-time](ci-time.md), [slow-machine](slow-machine.md), [flaky-reproducers](flaky-reproducers.md), [floor-probe](floor-probe.md), [full-scale-run](full-scale-run.md), [performance-history](performance-history.md) |
 | Reviews and audits | [design-review](design-review.md), [failure-bound-review](failure-bound-review.md), [fence-store-leads](fence-store-leads.md), [known-bugs-audit](known-bugs-audit.md), [leads](leads.md), [narrowed-promises](narrowed-promises.md), [promise-audit](promise-audit.md), [release-0.3.0-checks](release-0.3.0-checks.md), [removed-mechanisms](removed-mechanisms.md), [review-of-changed-tests](review-of-changed-tests.md), [review-of-child-jobs](review-of-child-jobs.md), [review-of-control-plane](review-of-control-plane.md), [review-of-default-fence](review-of-default-fence.md), [review-of-fence-and-pmix](review-of-fence-and-pmix.md), [review-of-operation](review-of-operation.md), [review-of-overload-and-launch](review-of-overload-and-launch.md), [review-of-process-fixes](review-of-process-fixes.md), [review-of-settings](review-of-settings.md) |

@@ -120,7 +120,7 @@ Records that no reader waited for could take all of that memory, so one `banyan_
 | Evict fetched values | `banyan_get` promises its pointer until `banyan_finalize`. 32 nodes that read 2.1 GB each hold 67 GB |
 | Copy them to the rank's heap | The same memory, and the error becomes an OOM kill |
 | Evict, and fetch again on a `userfaultfd` fault | Without privilege, a system call that reads an evicted value fails, and a reader that has not registered reads zeros |
-| Bypass the store for PMI-1 and PMIx, whose gets copy | Feasible: the fetch would complete with its records, and three readers would merge them with the store by put index. Not built |
+| Bypass the store for PMI-1 and PMIx, whose gets copy | Feasible: the fetch would complete with its records, and three readers would merge them with the store by put index. [Built later](store-bypass.md), for libbanyan too |
 
 ## The survivors' reads
 

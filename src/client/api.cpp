@@ -111,9 +111,11 @@ banyan_status_t send_message(banyan_rank_t destination, uint32_t tag, const void
 }
 
 // Out of line, to keep banyan_get small.
-[[gnu::noinline]] banyan_status_t update_store(banyan_rank_t owner, std::string_view key) {
+[[gnu::noinline]] banyan_status_t update_store(
+    banyan_rank_t owner, std::string_view key,
+    const banyan::store_layout::Record*& private_record) {
   if (owner != library.get_job_info().rank) {
-    return static_cast<banyan_status_t>(library.fetch_rank(owner));
+    return static_cast<banyan_status_t>(library.fetch_value(owner, key, private_record));
   }
   return call_session([&](Session& session) { return session.synchronize_puts(key); });
 }
@@ -191,12 +193,14 @@ banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** val
   }
   const std::string_view key_text = read_key(key);
   if (key_text.size() > BANYAN_MAX_KEY_SIZE) return BANYAN_ERR_LIMIT_EXCEEDED;
+  const banyan::store_layout::Record* private_record = nullptr;
   if (rank == library.get_job_info().rank || library.get_store().get_reader().is_stale(rank))
       [[unlikely]] {
-    const banyan_status_t status = update_store(rank, key_text);
+    const banyan_status_t status = update_store(rank, key_text, private_record);
     if (status != BANYAN_OK) return status;
   }
-  const banyan::StoredValue stored = library.get_store().find_value(rank, key_text);
+  const banyan::StoredValue stored =
+      banyan::select_later_put(library.get_store().find_value(rank, key_text), private_record);
   *value = stored.data;
   *size = stored.size;
   if (stored.required_mapping_size != 0) return BANYAN_ERR_LIMIT_EXCEEDED;

@@ -236,7 +236,7 @@ void Connection::handle_replies() {
   for (; next_reply_; next_reply_ = replies_.reader.take_frame()) {
     if (const auto* replies = get_header<wire::rank::Replies>(*next_reply_)) {
       if (replies->preceding_event_frame_count() > event_frame_count_) return;
-      session_.handle_replies(*replies);
+      session_.handle_replies(*replies, next_reply_->payload);
       ++reply_frame_count_;
     } else if (const auto* welcome = get_header<wire::rank::Welcome>(*next_reply_)) {
       session_.handle_welcome(*welcome);

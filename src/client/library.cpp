@@ -46,10 +46,47 @@ Status Library::open_session() {
   return errno == ENOMEM || errno == EAGAIN ? Status::kLimitExceeded : Status::kDisconnected;
 }
 
-Status Library::fetch_rank(Rank owner) {
-  if (fetch_mailbox_ != nullptr) fetch_mailbox_->request_fetch(job_info_.local_rank, owner);
+Status Library::fetch_value(Rank owner, std::string_view key,
+                            const store_layout::Record*& private_record) {
+  // The mailbox cannot return a record.
+  if (fetch_mailbox_ != nullptr && private_records_ == nullptr) {
+    fetch_mailbox_->request_fetch(job_info_.local_rank, owner);
+  }
   if (!store_.get_reader().is_stale(owner)) return Status::kOk;
-  return call_session([&](Session& session) { return session.fetch_rank(owner); });
+  return call_session([&](Session& session) {
+    const Status status = request_value(session, owner, key);
+    if (const PrivateRecords* records = private_records_) {
+      private_record = records->find_entry(owner, key).record;
+    }
+    return status;
+  });
+}
+
+// One request at a time can return a record, which bounds what the daemon queues for this rank.
+Status Library::request_value(Session& session, Rank owner, std::string_view key) {
+  const uint64_t stale_epoch = store_.get_reader().get_stale_epoch();
+  const auto has_current_entry = [&] {
+    const PrivateRecords* records = private_records_;
+    return records != nullptr && records->find_entry(owner, key).stale_epoch >= stale_epoch;
+  };
+  if (has_current_entry()) return Status::kOk;
+  Connection& connection = session.get_connection();
+  std::optional<Bytes> record;
+  if (has_keyed_fetch_) {
+    Status status = session.fetch_rank(owner, std::nullopt, record);
+    if (status != Status::kLimitExceeded) return status;
+    status = connection.wait_until([&] { return !has_keyed_fetch_; });
+    if (status != Status::kOk || has_current_entry()) return status;
+  }
+  has_keyed_fetch_ = true;
+  const Status status = session.fetch_rank(owner, key, record);
+  has_keyed_fetch_ = false;
+  if (active_call_count_ > 1) connection.wake_threads();
+  if (!record) return status;
+  if (private_records_ == nullptr) private_records_ = new PrivateRecords;
+  return private_records_.load()->update_entry(owner, key, record->get_span(), stale_epoch)
+             ? Status::kOk
+             : Status::kLimitExceeded;
 }
 
 Status Library::finalize() {

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "client/cancellation_guard.hpp"
+#include "client/private_records.hpp"
 #include "client/session.hpp"
 #include "rank_abi/fetch_mailbox.hpp"
 #include "rank_abi/mapped_store.hpp"
@@ -24,8 +25,9 @@ class Library {
   const banyan_job_info_t& get_job_info() const { return job_info_; }
   MappedStore& get_store() { return store_; }
 
-  // Waits until `owner` is not stale. is_active() must have been true.
-  Status fetch_rank(Rank owner);
+  // Waits until the latest fenced put of `key` by the stale `owner` is in the store or in
+  // private_record, which is nullptr at the call. is_active() must have been true.
+  Status fetch_value(Rank owner, std::string_view key, const store_layout::Record*& private_record);
 
   // Returns operation(Session&), which runs with the monitor locked.
   template <typename Operation>
@@ -69,6 +71,7 @@ class Library {
     const Phase phase = phase_;
     return phase == Phase::kActive || phase == Phase::kFinalizing;
   }
+  Status request_value(Session& session, Rank owner, std::string_view key);
   Status open_session();
   void destroy_session();
 
@@ -76,10 +79,13 @@ class Library {
   banyan_job_info_t job_info_{};
   MappedStore store_;
   FetchMailbox* fetch_mailbox_ = nullptr;  // never unmapped
+  // Created at the first bypass of the store, and never destroyed. The monitor guards its content.
+  std::atomic<PrivateRecords*> private_records_ = nullptr;
   // On its own cache line, so that locked calls do not slow other threads' gets.
   alignas(64) Monitor monitor_;
   Session* session_ = nullptr;
   size_t active_call_count_ = 0;
+  bool has_keyed_fetch_ = false;
 };
 
 [[gnu::visibility("hidden")]] extern constinit Library library;

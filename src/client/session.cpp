@@ -91,10 +91,15 @@ Status Session::check_refused_puts(std::optional<std::string_view> key) {
   return wait_for_completion(request_id).status;
 }
 
-Status Session::fetch_rank(Rank owner) {
+Status Session::fetch_rank(Rank owner, std::optional<std::string_view> key,
+                           std::optional<Bytes>& bypass_record) {
   const uint64_t request_id = ++last_request_id_;
-  connection_.queue_request(wire::rank::CreateFetch(connection_.get_builder(), request_id, owner));
-  return wait_for_completion(request_id).status;
+  auto& builder = connection_.get_builder();
+  connection_.queue_request(wire::rank::CreateFetch(
+      builder, request_id, owner, key ? builder.CreateString(key->data(), key->size()) : 0));
+  Completion completion = wait_for_completion(request_id);
+  bypass_record = std::move(completion.bypass_record);
+  return completion.status;
 }
 
 Status Session::prefetch_ranks(const IndexSet& owners) {
@@ -358,7 +363,11 @@ void Session::handle_completion(const wire::rank::Completion& completion) {
   if (is_fence_request(request->first)) ++unreported_fence_count_;
 }
 
-void Session::handle_replies(const wire::rank::Replies& replies) {
+void Session::handle_replies(const wire::rank::Replies& replies, const Bytes& payload) {
+  if (const auto request = pending_requests_.find(replies.bypass_request_id());
+      request != pending_requests_.end()) {
+    request->second = {.status = Status::kOk, .bypass_record = payload};
+  }
   for (const auto* completion : *replies.completions()) handle_completion(*completion);
   if (replies.is_offer_complete()) sender_.handle_offer_completion();
   if (replies.await_changes() != nullptr) {

@@ -33,8 +33,11 @@ class Session {
   // Waits until the daemon has stored every earlier put. Fails if it has refused the latest put of
   // `key`, and no fence has reported that.
   Status synchronize_puts(std::string_view key);
-  // Waits until the store has the fenced records of `owner`.
-  Status fetch_rank(Rank owner);
+  // Waits until the store has the fenced records of `owner`, or bypass_record is set to the latest
+  // one of `key` that it lacks, which may be none. Only one thread at a time may pass `key`;
+  // without it a full store gives kLimitExceeded.
+  Status fetch_rank(Rank owner, std::optional<std::string_view> key,
+                    std::optional<Bytes>& bypass_record);
   Status prefetch_ranks(const IndexSet& owners);
   // `input` has get_input_size bytes and `output` get_result_size bytes.
   Status run_collective(const IndexSet& participants, const wire::CollectiveCall& call,
@@ -55,7 +58,7 @@ class Session {
 
   // Called by the connection.
   void handle_welcome(const wire::rank::Welcome& welcome);
-  void handle_replies(const wire::rank::Replies& replies);
+  void handle_replies(const wire::rank::Replies& replies, const Bytes& payload);
   void handle_events(const wire::rank::Events& events, ByteSpan payload);
   void handle_disconnect() const;
   bool has_events() const;
@@ -65,6 +68,7 @@ class Session {
     Status status;
     IndexSet lost_ranks;
     std::vector<uint8_t> result;
+    std::optional<Bytes> bypass_record;
   };
 
   Status queue_fence(uint64_t request_id, const IndexSet& participants,

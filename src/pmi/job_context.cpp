@@ -263,21 +263,23 @@ void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,
   }
 }
 
-void JobContext::fetch_ranks(Rank reader, const IndexSet& owners,
-                             std::function<void()> on_fetched) {
-  const std::vector<Rank> ranks = owners.to_vector();
-  const auto complete_fetch = [handle = std::weak_ptr(handle_), on_fetched = std::move(on_fetched),
-                               pending_count =
-                                   std::make_shared<size_t>(ranks.size())](Status status) {
-    const auto self = handle.lock();
-    if (!self) return;
-    if (status != Status::kOk) {
-      (*self)->report_full_store();
-    } else if (--*pending_count == 0) {
-      on_fetched();
-    }
+void JobContext::fetch_ranks(Rank reader, const IndexSet& owners, const IndexSet& copied_owners,
+                             FetchCompletion on_fetched) {
+  struct Join {
+    std::weak_ptr<JobContext*> handle;
+    FetchCompletion on_fetched;
+    size_t pending_count;
+    RecordCopies copies;
   };
-  for (const Rank owner : ranks) node_.fence.fetch_rank(job_.id, reader, owner, complete_fetch);
+  const auto join = std::make_shared<Join>(Join{handle_, std::move(on_fetched), owners.size()});
+  for (const Rank owner : owners.to_vector()) {
+    node_.fence.fetch_rank(
+        job_.id, reader, owner,
+        [join, is_copied = copied_owners.contains(owner)](const RecordCopies& copies) {
+          if (is_copied) join->copies.add_copies(copies);
+          if (--join->pending_count == 0 && !join->handle.expired()) join->on_fetched(join->copies);
+        });
+  }
 }
 
 void JobContext::report_full_store() {

@@ -11,6 +11,7 @@
 #include "core/job/failure_policy.hpp"
 #include "core/job/job_table.hpp"
 #include "core/names/name_client.hpp"
+#include "core/store/record_copies.hpp"
 #include "core/store/segment.hpp"
 #include "os/io/temporary_path.hpp"
 #include "wire/child_job_generated.h"
@@ -95,9 +96,10 @@ class JobContext {
   // Likewise for `members` of several jobs, of which the others then have `values`.
   void enter_group_fence(Rank rank, const GroupMembers& members, std::vector<GroupValue> values,
                          Continuation on_completed, const FenceOptions& options);
-  // Brings the records of stale ranks (StoreReader::is_stale) up to date. A full store ends the
-  // job. `on_fetched` runs like a Continuation.
-  void fetch_ranks(Rank reader, const IndexSet& owners, std::function<void()> on_fetched);
+  // Brings the records of stale ranks (StoreReader::is_stale) up to date. `on_fetched` runs like a
+  // Continuation, with those of copied_owners for which the store has no space.
+  void fetch_ranks(Rank reader, const IndexSet& owners, const IndexSet& copied_owners,
+                   FetchCompletion on_fetched);
   bool continues_after_deaths() const { return banyan::continues_after_deaths(job_.spec); }
 
   // Starts a child job for request.rank. `on_result` never runs inline, after that rank has ended,

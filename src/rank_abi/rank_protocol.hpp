@@ -16,6 +16,8 @@ inline constexpr uint32_t kMinRankProtocolVersion = 2;
 inline constexpr uint32_t kFlagChangeProtocolVersion = 4;
 // Older libraries do not read the store's sparse directory.
 inline constexpr uint32_t kSparseDirectoryProtocolVersion = 5;
+// Older libraries send no Fetch.key, so they read only what the store holds.
+inline constexpr uint32_t kStoreBypassProtocolVersion = 5;
 
 // Environment variables with the numbers of a rank's inherited descriptors.
 inline constexpr const char* kSessionSocketVariable = "BANYAN_SESSION_FD";

@@ -34,7 +34,8 @@ enum class Directory : uint8_t {
 
 struct SegmentHeader {
   uint64_t rank_count;
-  uint64_t uses_stale_bits;  // 0 until the first one is set, so that readers need not touch them
+  // Grows whenever stale bits are set. While it is 0, readers need not touch them.
+  uint64_t stale_epoch;
 };
 
 constexpr size_t align_to_word(size_t size) { return (size + 7) & ~size_t{7}; }

@@ -12,6 +12,18 @@ struct StoredValue {
   size_t required_mapping_size = 0;
 };
 
+// The later put of `stored`, which is a result of find_value, and of `copy`, which is nullptr or a
+// record outside the store with the same rank and key.
+inline StoredValue select_later_put(const StoredValue& stored, const store_layout::Record* copy) {
+  if (copy == nullptr || stored.required_mapping_size != 0) return stored;
+  const size_t value_offset = copy->get_value_offset();
+  if (stored.data != nullptr &&
+      store_layout::get_record(stored.data - value_offset, 0).put_index >= copy->put_index) {
+    return stored;
+  }
+  return {reinterpret_cast<const uint8_t*>(copy) + value_offset, copy->value_size};
+}
+
 // Looks up values in a mapped segment: lock-free, from any thread, and without libstdc++.
 class StoreReader {
  public:
@@ -26,10 +38,12 @@ class StoreReader {
 
   uint64_t get_rank_count() const { return rank_count_; }
 
-  bool may_have_stale_ranks() const {
+  // Grows with every fence whose records this node lacks at its success.
+  uint64_t get_stale_epoch() const {
     using namespace store_layout;
-    return load_word(segment_, offsetof(SegmentHeader, uses_stale_bits)) != 0;
+    return load_word(segment_, offsetof(SegmentHeader, stale_epoch));
   }
+  bool may_have_stale_ranks() const { return get_stale_epoch() != 0; }
 
   // If so, the daemon must fetch the records of `rank` before find_value is up to date.
   bool is_stale(uint32_t rank) const {

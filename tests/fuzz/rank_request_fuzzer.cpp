@@ -35,7 +35,9 @@ Frame draw_request(FuzzInput& input) {
       return make_frame(rank::RequestMessageT{.source = input.draw_number(),
                                               .allows_read_ahead = input.ConsumeBool()});
     case 10:
-      return make_frame(rank::FetchT{.owner = input.draw_number()});
+      return make_frame(rank::FetchT{.request_id = input.draw_number(),
+                                     .owner = input.draw_number(),
+                                     .key = input.ConsumeBool() ? "key" : ""});
     case 11: {
       rank::FenceT request{.participants = input.draw_ranges(),
                            .is_nonblocking = input.ConsumeBool()};

@@ -57,7 +57,7 @@ class FenceParticipant : private JobObserver {
     return state != nullptr && state->pending_counts[rank] == kMaxPendingFencesPerRank;
   }
   // Brings the records of a stale rank (StoreReader::is_stale) up to date. `completion` runs once,
-  // possibly inline, unless the job is removed first. It gets kLimitExceeded if the store is full.
+  // possibly inline, unless the job is removed first. It gets the records that bypass the store.
   void fetch_rank(JobId job_id, Rank reader, Rank owner, FetchCompletion completion) {
     streams_.fetch_rank(job_id, reader, owner, std::move(completion));
   }

@@ -99,9 +99,8 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
 }
 
 size_t FenceRound::get_max_unreserved_bytes() const {
-  return services_.job.spec.fence_data == wire::FenceData::Stream
-             ? SIZE_MAX
-             : services_.store.get_free_overflow_bytes();
+  if (services_.job.spec.fence_data == wire::FenceData::Stream) return SIZE_MAX;
+  return services_.store.can_bypass() ? services_.store.get_free_overflow_bytes() : 0;
 }
 
 void FenceRound::report_faults(const FenceFaults& faults) {

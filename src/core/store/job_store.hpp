@@ -159,6 +159,9 @@ class JobStore {
   }
   // For a reader that knows only the fenced directory.
   void retire_sparse_directory() { index_.retire_sparse_directory(); }
+  // A local reader cannot take RecordCopies, so its gets may fill the store, and then fail.
+  void disable_bypass() { can_bypass_ = false; }
+  bool can_bypass() const { return can_bypass_; }
   void set_stale(IndexRange ranks, bool is_stale) { index_.set_stale(ranks, is_stale); }
 
  private:
@@ -229,6 +232,7 @@ class JobStore {
   uint32_t put_count_ = 0;
   IndexSet writer_ranks_;
   LostPuts lost_puts_;
+  bool can_bypass_ = true;
   bool has_open_block_ = false;  // the last local block may still grow
   NodeMap<BlockLog> logs_;
   // All nodes, partitioned by the latest local version that they are known to hold.

@@ -78,7 +78,8 @@ void RecordIndex::insert_record(Directory directory, size_t record_offset) {
 }
 
 void RecordIndex::set_stale(IndexRange ranks, bool is_stale) {
-  if (is_stale) store_word(offsetof(SegmentHeader, uses_stale_bits), 1);
+  constexpr size_t kEpochOffset = offsetof(SegmentHeader, stale_epoch);
+  if (is_stale) store_word(kEpochOffset, get_word(kEpochOffset) + 1);
   for (auto rank = std::ranges::lower_bound(sparse_ranks_, ranks.first);
        rank != sparse_ranks_.end() && *rank < ranks.end; ++rank) {
     write_stale_bits({std::exchange(ranks.first, *rank + 1), *rank}, is_stale);

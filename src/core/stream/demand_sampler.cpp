@@ -71,9 +71,9 @@ bool DemandSampler::record_miss(Rank reader, const wire::ReaderDemand& demand, b
   if (reader != sampled_reader_) return is_holding_;
   sampled_demand_ = demand;
   ++pending_miss_count_;
-  completion = [this, completion = std::move(completion)](Status status) {
+  completion = [this, completion = std::move(completion)](const RecordCopies& copies) {
     --pending_miss_count_;
-    completion(status);
+    completion(copies);
   };
   if ((is_scanning || demand.miss_count() > kFreeMissCount) &&
       meter_.project_cost(demand, active_readers_.size()) >=

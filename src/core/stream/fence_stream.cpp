@@ -33,7 +33,7 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
       plan_(std::move(plan)),
       layout_(std::move(layout)),
       fetcher_(mesh_, services_.store, plan_.id, select_fetch_channel(services_.exchange, plan_),
-               get_mean_rank_bytes(), layout_->routes.count_hops(), *this),
+               get_mean_rank_bytes(), plan_.table_bytes, layout_->routes.count_hops(), *this),
       puller_(mesh_, services_.exchange, services_.backup, services_.store, plan_,
               [this](NodeIndex owner, const IndexSet& suspects) {
                 // Relays would store a second copy of a table that only this node needs.
@@ -125,6 +125,10 @@ void FenceStream::handle_estimate(const wire::DemandEstimateT& estimate) {
 }
 
 void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion) {
+  if (const RecordCopies copies = fetcher_.find_recent_copy(rank); !copies.empty()) {
+    completion(copies);
+    return;
+  }
   const ScanDetector::ReadAhead read_ahead = scan_detector_.record_miss(reader, rank);
   const wire::ReaderDemand demand =
       demand_meter_.record_miss(reader, rank, estimate_read_ahead_cost(rank, read_ahead));
@@ -137,7 +141,7 @@ void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion)
     if (is_missing(rank)) {
       start_fetch(rank, read_ahead, completion);
     } else {
-      completion(Status::kOk);
+      completion({});
     }
   });
 }
@@ -326,13 +330,15 @@ bool FenceStream::can_cache_bytes(size_t byte_count) const {
   return true;
 }
 
-// A reservation already counts these records against the limit.
+// A reservation already counts these records against the limit. Without one they leave half of the
+// limit to later puts and fences.
 std::optional<RecordRun> FenceStream::allocate_records(size_t size, uint32_t record_count) {
   JobStore& store = services_.store;
   if (plan_.can_store_table) return store.allocate_headroom_records(size, record_count);
   const size_t byte_count = JobStore::get_charged_bytes(size, record_count);
-  if (store.get_free_overflow_bytes() >= byte_count && !store.leaves_half_of_limit(byte_count)) {
-    return store.allocate_overflow_records(size, record_count);
+  if (!store.leaves_half_of_limit(byte_count)) {
+    const std::optional<RecordRun> run = store.allocate_overflow_records(size, record_count);
+    if (run || store.can_bypass()) return run;
   }
   return store.allocate_records(size, record_count);
 }

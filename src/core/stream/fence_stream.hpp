@@ -49,7 +49,7 @@ class FenceStream : private RecordFetcher::Stream {
   bool is_missing(Rank rank) const;
   // `ranks` belong to one node.
   IndexSet select_missing_ranks(const IndexSet& ranks) const;
-  // `rank` must be missing.
+  // `rank` must be missing. `completion` may run inline.
   void fetch_rank(Rank reader, Rank rank, FetchCompletion completion);
   // Ignores the ranks that are not missing.
   void prefetch_ranks(const IndexSet& ranks) { load_ranks(ranks, /*is_dense=*/false); }

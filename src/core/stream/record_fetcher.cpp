@@ -21,13 +21,16 @@ constexpr size_t kMaxSpareFetchCount = 1024;
 }  // namespace
 
 RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Channel channel,
-                             size_t mean_rank_bytes, uint32_t hop_count, Stream& stream)
+                             size_t mean_rank_bytes, size_t table_bytes, uint32_t hop_count,
+                             Stream& stream)
     : store_(store),
       stream_(stream),
+      table_bytes_(table_bytes),
       hop_count_(hop_count),
       limited_window_{kStreamWindowBytes / kWindowsPerLimitedWindow /
                       (mean_rank_bytes + kFetchOverheadBytes)},
       prefetch_window_{1 + kStreamWindowBytes / (mean_rank_bytes + sizeof(Fetch))},
+      bypass_buffer_(mesh.get_scheduler()),
       batcher_(mesh, store, id, channel,
                // Each hop of a route adds a round of requests to those that are open here.
                [this, hop_count] { return monitor_.get_request_count() / hop_count; }),
@@ -80,11 +83,11 @@ void RecordFetcher::fill_window(Window& window) {
 
 void RecordFetcher::complete_fetches(IndexRange ranks) {
   for (Rank rank = ranks.first; rank < ranks.end && !fetches_.empty(); ++rank) {
-    complete_fetch(rank, Status::kOk);
+    complete_fetch(rank);
   }
 }
 
-void RecordFetcher::complete_fetch(Rank rank, Status status) {
+void RecordFetcher::complete_fetch(Rank rank, bool is_store_full, const RecordCopies& copies) {
   FetchMap::node_type entry = fetches_.extract(rank);
   if (!entry) return;
   Fetch& fetch = entry.mapped();
@@ -93,13 +96,19 @@ void RecordFetcher::complete_fetch(Rank rank, Status status) {
   }
   if (fetch.request) monitor_.complete_request(*fetch.request);
   reader_count_ -= fetch.completions.size();
+  if (fetch.is_bypassing) {
+    for (const Rank next_rank : bypass_buffer_.close_copy(rank)) {
+      cancel_request(fetches_.at(next_rank));  // the start of its reply may have been dropped
+      queue_request(next_rank, fetches_.at(next_rank));
+    }
+  }
   if (fetch.window != nullptr) {
     ++fetch.window->free_count;
     // A prefetch that found the store too full would be followed by the whole queue.
-    if (status != Status::kOk) fetch.window->queued_ranks.clear();
+    if (is_store_full) fetch.window->queued_ranks.clear();
     fill_window(*fetch.window);
   }
-  for (const FetchCompletion& completion : fetch.completions) completion(status);
+  for (const FetchCompletion& completion : fetch.completions) completion(copies);
   if (spare_fetches_.size() == kMaxSpareFetchCount) return;
   fetch.completions.clear();
   fetch.requesters.clear();
@@ -173,10 +182,17 @@ void RecordFetcher::handle_piece(const wire::RecordPiece& piece, ByteSpan bytes)
       batcher_.forward_reply(requester, piece, bytes);
     }
     fetch.requesters.clear();
-    complete_fetch(piece.rank(), Status::kOk);
+    complete_fetch(piece.rank());
     return;
   }
-  if (piece.offset() > fetch.received_bytes || (!fetch.run && !allocate_run(fetch, piece))) return;
+  if (piece.offset() > fetch.received_bytes ||
+      (!fetch.run && !fetch.is_bypassing && !allocate_space(fetch, piece))) {
+    return;
+  }
+  if (fetch.is_bypassing) {
+    copy_piece(fetch, piece, bytes);
+    return;
+  }
   const RecordRun run = fetch.run.value_or(RecordRun{});
   const size_t end = piece.offset() + bytes.size();
   if (end < fetch.received_bytes || end > run.size) return;
@@ -187,7 +203,23 @@ void RecordFetcher::handle_piece(const wire::RecordPiece& piece, ByteSpan bytes)
   store_.publish_rank_records(piece.rank(), run);
   cached_runs_.insert_value(piece.rank(), run);
   stream_.on_rank_published(piece.rank());
-  complete_fetch(piece.rank(), Status::kOk);
+  complete_fetch(piece.rank());
+}
+
+void RecordFetcher::copy_piece(Fetch& fetch, const wire::RecordPiece& piece, ByteSpan bytes) {
+  if (piece.total_size() > table_bytes_) return;
+  const std::optional<std::span<uint8_t>> copy =
+      bypass_buffer_.open_copy(piece.rank(), piece.total_size());
+  if (!copy) {
+    cancel_request(fetch);  // until complete_fetch has freed space
+    return;
+  }
+  const size_t end = piece.offset() + bytes.size();
+  if (end < fetch.received_bytes || end > copy->size()) return;
+  std::copy_n(bytes.data(), bytes.size(), copy->data() + piece.offset());
+  fetch.received_bytes = end;
+  if (end < copy->size()) return;
+  complete_fetch(piece.rank(), /*is_store_full=*/true, bypass_buffer_.complete_copy(piece.rank()));
 }
 
 // The first touch of memory costs as much as another fetch, and most ranks are requested once.
@@ -200,7 +232,7 @@ bool RecordFetcher::should_cache(const Fetch& fetch, const wire::RecordPiece& pi
                            JobStore::get_charged_bytes(piece.total_size(), piece.record_count()));
 }
 
-bool RecordFetcher::allocate_run(Fetch& fetch, const wire::RecordPiece& piece) {
+bool RecordFetcher::allocate_space(Fetch& fetch, const wire::RecordPiece& piece) {
   const bool can_cache = stream_.can_cache_bytes(
       JobStore::get_charged_bytes(piece.total_size(), piece.record_count()));
   const bool is_needed = !fetch.completions.empty();
@@ -213,8 +245,9 @@ bool RecordFetcher::allocate_run(Fetch& fetch, const wire::RecordPiece& piece) {
     store_.expect_bytes(std::min(fetched_bytes_ / 3, kMaxExpectedBytes));
     fetch.run = stream_.allocate_records(piece.total_size(), piece.record_count());
   }
-  if (fetch.run) return true;
-  complete_fetch(piece.rank(), Status::kLimitExceeded);
+  fetch.is_bypassing = is_needed && !fetch.run;
+  if (fetch.run || fetch.is_bypassing) return true;
+  complete_fetch(piece.rank(), /*is_store_full=*/true);
   return false;
 }
 

@@ -5,6 +5,7 @@
 // answers each neighbour about twice, however popular the rank is. A reply in several pieces is
 // always cached. A relay whose store is too full for that refuses, and the requester then asks a
 // holder directly.
+// A reader's records for which the store has no space go through a BypassBuffer, so no fetch fails.
 // Each hop hedges the requests that its next hop leaves unanswered (RequestMonitor).
 #pragma once
 
@@ -12,14 +13,13 @@
 #include <functional>
 #include <unordered_map>
 
+#include "core/store/bypass_buffer.hpp"
 #include "core/store/rank_map.hpp"
 #include "core/stream/record_batcher.hpp"
 #include "core/stream/request_monitor.hpp"
 #include "core/transfer/contribution.hpp"
 
 namespace banyan {
-
-using FetchCompletion = std::function<void(Status)>;
 
 class RecordFetcher {
  public:
@@ -50,13 +50,15 @@ class RecordFetcher {
     kNone,     // the records are arriving in bulk
   };
 
-  // A rank's records have about mean_rank_bytes. hop_count is FetchRoutes::count_hops.
+  // A rank's records have about mean_rank_bytes, and at most table_bytes. hop_count is
+  // FetchRoutes::count_hops.
   RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Channel channel,
-                size_t mean_rank_bytes, uint32_t hop_count, Stream& stream);
+                size_t mean_rank_bytes, size_t table_bytes, uint32_t hop_count, Stream& stream);
 
   RequestMonitor& get_monitor() { return monitor_; }
   bool has_records(Rank rank) const { return cached_runs_.find_value(rank) != nullptr; }
   IndexSet get_cached_ranks() const;
+  RecordCopies find_recent_copy(Rank rank) { return bypass_buffer_.find_complete_copy(rank); }
   bool has_waiting_readers() const { return reader_count_ > 0; }
   // This node must lack the records. `completion` never runs inline.
   void fetch_records(Rank rank, FetchCompletion completion, Priority priority);
@@ -82,6 +84,7 @@ class RecordFetcher {
     Window* window = nullptr;  // in which the request counts
     bool is_direct = false;
     bool lacks_source = false;     // no holder was known
+    bool is_bypassing = false;     // it has or awaits space in bypass_buffer_
     std::optional<RecordRun> run;  // allocated when the first piece arrives
     size_t received_bytes = 0;
   };
@@ -91,13 +94,15 @@ class RecordFetcher {
   Fetch& find_or_add_fetch(Rank rank);
   // Returns false if this node lacks the records of `rank`.
   bool reply_from_store(NodeIndex requester, Rank rank);
-  void complete_fetch(Rank rank, Status status);
+  // is_store_full also ends the prefetch to which the fetch belongs.
+  void complete_fetch(Rank rank, bool is_store_full = false, const RecordCopies& copies = {});
   void handle_request(NodeIndex requester, Rank rank);
   void handle_piece(const wire::RecordPiece& piece, ByteSpan bytes);
+  void copy_piece(Fetch& fetch, const wire::RecordPiece& piece, ByteSpan bytes);
   // Whether this node should store records that only peers wait for.
   bool should_cache(const Fetch& fetch, const wire::RecordPiece& piece);
-  // If it returns false, `fetch` has failed or continues in another way.
-  bool allocate_run(Fetch& fetch, const wire::RecordPiece& piece);
+  // If it returns false, `fetch` has ended or continues in another way.
+  bool allocate_space(Fetch& fetch, const wire::RecordPiece& piece);
   void cancel_request(Fetch& fetch);
   void fill_window(Window& window);
   std::optional<NodeIndex> select_source(Rank rank, bool is_direct);
@@ -105,6 +110,7 @@ class RecordFetcher {
 
   JobStore& store_;
   Stream& stream_;
+  size_t table_bytes_;
   uint32_t hop_count_;
   FetchMap fetches_;
   std::vector<FetchMap::node_type> spare_fetches_;  // completed ones, whose memory is reused
@@ -115,6 +121,7 @@ class RecordFetcher {
   Window prefetch_window_;
   size_t reader_count_ = 0;  // pending completions
   size_t fetched_bytes_ = 0;
+  BypassBuffer bypass_buffer_;
   RecordBatcher batcher_;
   RequestMonitor monitor_;
 };

@@ -130,11 +130,11 @@ void StreamTable::fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompleti
   struct Join {
     FetchCompletion completion;
     size_t pending_count;
-    Status status = Status::kOk;
+    RecordCopies copies;
   };
   const size_t stream_count = count_lacking_streams(job_id, rank);
   if (stream_count == 0) {
-    completion(Status::kOk);
+    completion({});
     return;
   }
   if (stream_count == 1) {
@@ -144,9 +144,9 @@ void StreamTable::fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompleti
     return;
   }
   const auto join = std::make_shared<Join>(Join{std::move(completion), stream_count});
-  const auto complete_part = [join](Status status) {
-    if (status != Status::kOk) join->status = status;
-    if (--join->pending_count == 0) join->completion(join->status);
+  const auto complete_part = [join](const RecordCopies& copies) {
+    join->copies.add_copies(copies);
+    if (--join->pending_count == 0) join->completion(join->copies);
   };
   for (auto& [id, stream] : get_job_streams(job_id)) {
     if (stream.is_missing(rank)) stream.fetch_rank(reader, rank, complete_part);

@@ -36,7 +36,8 @@ class StreamTable {
   bool pull_tables(JobId job_id);
   void release_tables(JobId job_id);
 
-  // Completes once no stream lacks records of `rank` that it lacks now; inline if there is none.
+  // Completes, possibly inline, once the store or the completion's copies have the records of
+  // `rank` that the streams lack now.
   void fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion);
   void prefetch_ranks(JobId job_id, const IndexSet& ranks);
   // Whether any death ends the job.

@@ -47,11 +47,11 @@ void FetchServer::start_fetch(Rank reader, Rank owner, Handler on_fetched) {
   ++pending_count_;
   fence_.fetch_rank(job_id_, reader, owner,
                     [weak_self = weak_from_this(), start_time = scheduler_.get_time(),
-                     on_fetched = std::move(on_fetched)](Status status) {
+                     on_fetched = std::move(on_fetched)](const RecordCopies& copies) {
                       const auto self = weak_self.lock();
                       if (!self) return;
                       self->record_completion(start_time);
-                      on_fetched(*self, status);
+                      on_fetched(*self, copies);
                     });
 }
 
@@ -63,9 +63,10 @@ void FetchServer::record_completion(TimePoint start_time) {
 }
 
 void FetchServer::fetch_rank(Rank reader, Rank owner, FetchCompletion completion) {
-  start_fetch(reader, owner, [completion = std::move(completion)](FetchServer&, Status status) {
-    completion(status);
-  });
+  start_fetch(reader, owner,
+              [completion = std::move(completion)](FetchServer&, const RecordCopies& copies) {
+                completion(copies);
+              });
   if (poll_timer_.is_pending()) {
     if (mailbox_->expected_count <= 1) {
       stop_polling();
@@ -142,7 +143,7 @@ bool FetchServer::read_slots() {
     has_found_request = true;
     is_slot_pending_[index] = true;
     start_fetch(local_ranks_[index], FetchMailbox::get_owner(word),
-                [index, word](FetchServer& self, Status /*status*/) {
+                [index, word](FetchServer& self, const RecordCopies& /*copies*/) {
                   self.is_slot_pending_[index] = false;
                   if (!self.mailbox_->complete_fetch(index, word)) return;
                   self.wake_masks_[index / FetchMailbox::kSlotsPerGroup] |=

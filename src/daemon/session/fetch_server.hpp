@@ -22,7 +22,7 @@ class FetchServer final : public std::enable_shared_from_this<FetchServer> {
   void fetch_rank(Rank reader, Rank owner, FetchCompletion completion);
 
  private:
-  // on_fetched(FetchServer&, Status) runs unless this server is destroyed first.
+  // on_fetched(FetchServer&, const RecordCopies&) runs unless this server is destroyed first.
   template <typename Handler>
   void start_fetch(Rank reader, Rank owner, Handler on_fetched);
   void record_completion(TimePoint start_time);

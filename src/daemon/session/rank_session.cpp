@@ -150,9 +150,9 @@ void RankSession::handle_request(const wire::rank::Initialize& request, ByteSpan
   is_initialized_ = true;
   context_.node.fence.require_tables(job_.id);
   if (version < kFlagChangeProtocolVersion) outbox_.disable_flag_changes();
-  if (JobStore* store = context_.node.store.find_job_store(job_.id);
-      store != nullptr && version < kSparseDirectoryProtocolVersion) {
-    store->retire_sparse_directory();
+  if (JobStore* store = context_.node.store.find_job_store(job_.id); store != nullptr) {
+    if (version < kSparseDirectoryProtocolVersion) store->retire_sparse_directory();
+    if (version < kStoreBypassProtocolVersion) store->disable_bypass();
   }
   context_.node.job_runner.set_session_pid(job_.id, rank_, RankInterface::kLibbanyan, pid_);
   context_.node.job_runner.on_rank_initialized(job_.id, rank_, RankInterface::kLibbanyan);
@@ -247,10 +247,39 @@ void RankSession::handle_request(const wire::rank::Fetch& request, ByteSpan /*pa
     make_completion(request.request_id())(Status::kLimitExceeded, {}, {});
     return;
   }
+  const uint64_t request_id = request.request_id();
+  if (request.key() != nullptr) {
+    if (keyed_fetch_ || outbox_.has_bypass_reply() || request_id == 0) {
+      close_session();
+      return;
+    }
+    keyed_fetch_ = {request_id, request.owner(), request.key()->str()};
+  }
+  ++pending_request_count_;
   fetch_server_->fetch_rank(rank_, request.owner(),
-                            [completion = make_completion(request.request_id())](Status status) {
-                              completion(status, {}, {});
+                            [weak_self = weak_from_this(), request_id](const RecordCopies& copies) {
+                              if (const auto self = weak_self.lock()) {
+                                self->complete_fetch(request_id, copies);
+                              }
                             });
+}
+
+void RankSession::complete_fetch(uint64_t request_id, const RecordCopies& copies) {
+  --pending_request_count_;
+  const std::optional<KeyedFetch> fetch = keyed_fetch_ && keyed_fetch_->request_id == request_id
+                                              ? std::exchange(keyed_fetch_, std::nullopt)
+                                              : std::nullopt;
+  if (!is_open()) return;
+  if (copies.empty() || !fetch) {
+    const Status status = copies.empty() ? Status::kOk : Status::kLimitExceeded;
+    outbox_.add_completion({.request_id = request_id, .status = static_cast<uint8_t>(status)},
+                           /*is_event=*/false);
+  } else {
+    const store_layout::Record* record = copies.find_record(fetch->owner, fetch->key);
+    outbox_.add_bypass_reply(request_id, Bytes::copy_from({reinterpret_cast<const uint8_t*>(record),
+                                                           record ? record->get_size() : 0}));
+  }
+  schedule_flush();
 }
 
 void RankSession::handle_request(const wire::rank::Prefetch& request, ByteSpan /*payload*/) {
@@ -464,7 +493,7 @@ void RankSession::flush_outbox() {
       ++sent_frame_count_;
     }
   }
-  if (auto frame = can_send_replies ? outbox_.take_replies(context_.builder) : std::nullopt) {
+  while (auto frame = can_send_replies ? outbox_.take_replies(context_.builder) : std::nullopt) {
     session_stream_->queue_frame(std::move(*frame));
     ++sent_frame_count_;
   }

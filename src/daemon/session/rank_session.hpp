@@ -63,6 +63,12 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   void close_session();
 
  private:
+  struct KeyedFetch {
+    uint64_t request_id = 0;
+    Rank owner = 0;
+    std::string key;
+  };
+
   void create_streams(RankInheritance& inheritance);
   void send_welcome();
   void handle_frame(const Frame& frame);
@@ -102,6 +108,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   bool is_open() const { return session_stream_.has_value(); }
   bool is_valid_rank(Rank rank) const { return rank < job_.map.get_rank_count(); }
   bool has_stored_value(std::string_view key) const;
+  void complete_fetch(uint64_t request_id, const RecordCopies& copies);
   // The result may be called after the session has been destroyed.
   CollectiveCompletion make_completion(uint64_t request_id, bool is_event = false);
   // `buffer` is as in Messenger::send_fragment.
@@ -129,6 +136,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   int event_socket_ = -1;                   // owned by one of the two
   std::vector<Frame> early_events_;         // until is_claimed_, for replace_sockets
   RefusedPuts refused_puts_;
+  std::optional<KeyedFetch> keyed_fetch_;
   SendWindow window_;
   std::shared_ptr<PayloadSlotServer> payload_slots_;  // shared with the queued fragments
   std::unique_ptr<SendRingReader> ring_reader_;

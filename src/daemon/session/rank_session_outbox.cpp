@@ -132,7 +132,7 @@ bool RankSessionOutbox::has_events(const Job& job) const {
 }
 
 bool RankSessionOutbox::has_replies() const {
-  return reply_bytes_ > 0 || is_offer_complete_ || !await_changes_.empty() ||
+  return reply_bytes_ > 0 || has_bypass_reply() || is_offer_complete_ || !await_changes_.empty() ||
          (has_send_progress() && !has_outcome_) ||
          announced_counts_.reply_frame_count > taken_counts_.reply_frame_count;
 }
@@ -182,16 +182,20 @@ Frame RankSessionOutbox::take_event_frame(flatbuffers::FlatBufferBuilder& builde
 
 std::optional<Frame> RankSessionOutbox::take_replies(flatbuffers::FlatBufferBuilder& builder) {
   if (!has_replies()) return std::nullopt;
-  reply_bytes_ = 0;
+  // A record of the largest size leaves little space in its frame.
+  const bool takes_record = std::exchange(reply_bytes_, 0) == 0;
   ++taken_counts_.reply_frame_count;
   const auto progress = take_progress();
   const auto completions = take_completions(builder, reply_completions_);
   const auto ended_sources = std::exchange(ended_sources_, {});
   const auto await_changes = take_changes(await_changes_);
   return make_frame(
-      builder, CreateRepliesDirect(builder, event_frame_count_, &completions, &progress,
-                                   &ended_sources, await_changes.empty() ? nullptr : &await_changes,
-                                   std::exchange(is_offer_complete_, false)));
+      builder,
+      CreateRepliesDirect(builder, event_frame_count_, &completions, &progress, &ended_sources,
+                          await_changes.empty() ? nullptr : &await_changes,
+                          std::exchange(is_offer_complete_, false),
+                          takes_record ? std::exchange(bypass_request_id_, 0) : 0),
+      takes_record ? std::exchange(bypass_record_, {}) : Bytes());
 }
 
 }  // namespace banyan

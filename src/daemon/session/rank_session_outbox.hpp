@@ -37,7 +37,13 @@ class RankSessionOutbox {
   void add_ended_source(Rank source);
   // is_event: the completion makes the event descriptor readable.
   void add_completion(wire::rank::CompletionT completion, bool is_event);
+  // Replies.bypass_request_id. It holds one, which get_byte_count leaves out.
+  void add_bypass_reply(uint64_t request_id, Bytes record) {
+    bypass_request_id_ = request_id;
+    bypass_record_ = std::move(record);
+  }
 
+  bool has_bypass_reply() const { return bypass_request_id_ != 0; }
   bool has_send_progress() const { return !changed_destinations_.empty(); }
   // The approximate size of what does not coalesce.
   size_t get_byte_count() const { return event_bytes_ + reply_bytes_; }
@@ -102,6 +108,8 @@ class RankSessionOutbox {
   std::vector<Rank> ended_sources_;
   std::vector<wire::rank::CompletionT> event_completions_;
   std::vector<wire::rank::CompletionT> reply_completions_;
+  uint64_t bypass_request_id_ = 0;
+  Bytes bypass_record_;
   size_t event_bytes_ = 0;
   size_t reply_bytes_ = 0;
   uint64_t sent_epoch_ = 0;

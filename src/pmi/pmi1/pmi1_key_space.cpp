@@ -11,6 +11,15 @@ using wire::pmi::KeyBatch;
 constexpr size_t kMaxBatchKeyCount = 1024;
 constexpr size_t kTextOffset = sizeof(uint32_t);  // in a value's record
 
+struct MergedStore {
+  StoreReader store;
+  const RecordCopies& copies;
+
+  StoredValue find_value(Rank owner, std::string_view key) const {
+    return copies.find_value(store, owner, key);
+  }
+};
+
 // The NUL keeps it apart from every key of banyan_put.
 std::string get_batch_key(uint64_t batch_index) {
   return std::string("pmi1") + '\0' + std::to_string(batch_index);
@@ -120,8 +129,9 @@ IndexSet Pmi1KeySpace::find_stale_owners(std::string_view key) {
   return stale_owners;
 }
 
-std::optional<std::string_view> Pmi1KeySpace::find_value(std::string_view key) {
-  const StoreReader store = get_store();
+std::optional<std::string_view> Pmi1KeySpace::find_value(std::string_view key,
+                                                         const RecordCopies& copies) {
+  const MergedStore store{get_store(), copies};
   const auto length = text_packing::unpack_text(
       pmi1::find_packed_text(store, find_owner_candidates(key), pmi1::RecordKey(key)),
       found_value_);

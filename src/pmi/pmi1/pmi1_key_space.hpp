@@ -23,8 +23,9 @@ class Pmi1KeySpace {
   void enter_barrier(Rank rank, JobContext::Continuation on_completed);
   // The ranks that must be fetched before find_value(key).
   IndexSet find_stale_owners(std::string_view key);
-  // Sees the puts before the last barrier. The result is valid until the next call.
-  std::optional<std::string_view> find_value(std::string_view key);
+  // Sees the puts before the last barrier, given the `copies` of that fetch. The result is valid
+  // until the next call.
+  std::optional<std::string_view> find_value(std::string_view key, const RecordCopies& copies);
   // Whether a key of a batch names a rank, which may hold an outdated value of it.
   bool has_misleading_keys();
 

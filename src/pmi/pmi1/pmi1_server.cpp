@@ -129,7 +129,15 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
     if (key == kTopologyFileKey) return server_.defer_topology_get(make_get_completion(key));
     const IndexSet stale_owners = server_.key_space_->find_stale_owners(key);
     if (stale_owners.empty()) return false;
-    context_.fetch_ranks(rank_, stale_owners, make_get_completion(key));
+    context_.fetch_ranks(
+        rank_, stale_owners, stale_owners,
+        [weak_self = weak_from_this(), key = std::string(key)](const RecordCopies& copies) {
+          const auto self = weak_self.lock();
+          if (!self) return;
+          self->fetched_copies_ = copies;
+          self->session_.complete_get(key);
+          self->fetched_copies_ = {};
+        });
     return true;
   }
 
@@ -150,7 +158,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
     if (key == pmi1::kStoreAccessKey && !server_.key_space_->has_misleading_keys()) {
       return server_.store_inode_;
     }
-    if (const auto value = server_.key_space_->find_value(key)) return value;
+    if (const auto value = server_.key_space_->find_value(key, fetched_copies_)) return value;
     return find_initial_value(context_.get_job().spec, key);
   }
 
@@ -205,6 +213,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   Rank rank_;
   asio::posix::stream_descriptor socket_;
   Pmi1Session session_;
+  RecordCopies fetched_copies_;  // only during complete_get
   bool reads_long_mapping_ = false;
   bool is_initialized_ = false;
   bool is_at_end_ = false;  // of the stream

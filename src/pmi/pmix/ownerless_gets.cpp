@@ -59,25 +59,29 @@ void OwnerlessGets::start_search(const GetHandle& get) {
   search_fenced_data(get, 0);
 }
 
-void OwnerlessGets::search_fenced_data(const GetHandle& get, Rank first_rank) {
+void OwnerlessGets::search_fenced_data(const GetHandle& get, Rank first_rank,
+                                       const RecordCopies& copies) {
   const auto make_continuation = [&](Rank next_rank) {
-    return [this, handle = std::weak_ptr(get), count = get->search_count, next_rank] {
+    return [this, handle = std::weak_ptr(get), count = get->search_count,
+            next_rank](const RecordCopies& next_copies = {}) {
       const GetHandle get = handle.lock();
-      if (get && get->search_count == count) search_fenced_data(get, next_rank);
+      if (get && get->search_count == count) search_fenced_data(get, next_rank, next_copies);
     };
   };
   const StoreReader store(context_.get_segment().get_memory().data(), kAnyOwner);
   const Rank rank_count = context_.get_job().map.get_rank_count();
-  const Rank end_rank = std::min(first_rank + kBatchRankCount, rank_count);
+  get->has_bypassed_store |= !copies.empty();
+  const Rank end_rank =
+      std::min(first_rank + (get->has_bypassed_store ? 1 : kBatchRankCount), rank_count);
   for (Rank owner = first_rank; owner < end_rank; ++owner) {
     if (commits_.contains(owner)) continue;
-    if (store.is_stale(owner)) {
+    if (store.is_stale(owner) && copies.empty()) {
       context_.fetch_ranks(get->request.reader, IndexSet({owner, end_rank}),
-                           make_continuation(owner));
+                           IndexSet({owner, owner + 1}), make_continuation(owner));
       return;
     }
     const EntryList data = read_rank_data([&](std::string_view key) {
-      const StoredValue value = store.find_value(owner, key);
+      const StoredValue value = copies.find_value(store, owner, key);
       return ByteSpan(value.data, value.size);
     });
     if (const EntryView* entry = data.find_entry(get->request.key)) {

@@ -32,6 +32,7 @@ class OwnerlessGets {
     uint64_t search_count = 0;  // only the latest search continues
     bool has_expired = false;
     bool is_last_search = false;
+    bool has_bypassed_store = false;  // so the ranks of a batch would have to be fetched again
     Timer timeout_timer;
     Timer search_timer;
   };
@@ -40,7 +41,8 @@ class OwnerlessGets {
   // Returns whether that has completed the get.
   bool search_commits(const GetHandle& get);
   void start_search(const GetHandle& get);
-  void search_fenced_data(const GetHandle& get, Rank first_rank);
+  // `copies` is the result of a fetch of first_rank, or empty.
+  void search_fenced_data(const GetHandle& get, Rank first_rank, const RecordCopies& copies = {});
   void complete_get(const GetHandle& get, wire::pmi::RequestCompletedT response, Bytes payload);
 
   JobContext& context_;

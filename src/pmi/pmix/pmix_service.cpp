@@ -52,13 +52,8 @@ void PmixService::add_request_handlers() {
       [this](const Peer& peer, const auto& request, const Frame& frame) {
         enter_fence(peer, request, frame.payload);
       });
-  dispatcher_.add_handler<FetchRanksT>([this](const Peer& peer, const auto& request) {
-    const IndexSet owners =
-        IndexSet::from_wire(request.owners) & context_.get_job().map.get_all_ranks();
-    context_.fetch_ranks(request.reader, owners, [peer, id = request.request_id] {
-      complete_request(peer, id, {.has_succeeded = true});
-    });
-  });
+  dispatcher_.add_handler<FetchRankT>(
+      [this](const Peer& peer, const auto& request) { fetch_rank(peer, request); });
   dispatcher_.add_handler<GetRankDataT>(
       [this](const Peer& peer, const auto& request) { start_get(peer, request); });
   dispatcher_.add_handler<GetContactFileT>([this](const Peer& peer, const auto& request) {
@@ -283,6 +278,30 @@ uint32_t PmixService::get_min_program_index(const wire::pmi::GetRankDataT& reque
   const uint32_t program_index = commits_.at(request.reader).get_version().program_index;
   const bool is_contact_data = request.key.empty() || is_open_mpi_key(request.key);
   return program_index > 1 || is_contact_data ? program_index : 0;
+}
+
+void PmixService::fetch_rank(const Peer& peer, const wire::pmi::FetchRankT& request) {
+  if (request.owner >= context_.get_job().map.get_rank_count()) return;
+  const IndexSet owners({request.owner, request.owner + 1});
+  context_.fetch_ranks(request.reader, owners, owners, [=, this](const RecordCopies& copies) {
+    const bool sends_data = request.accepts_data && !copies.empty();
+    complete_request(peer, request.request_id, {.has_succeeded = copies.empty()},
+                     sends_data ? encode_fenced_data(request, copies) : Bytes());
+  });
+}
+
+Bytes PmixService::encode_fenced_data(const wire::pmi::FetchRankT& request,
+                                      const RecordCopies& copies) const {
+  const StoreReader store(context_.get_segment().get_memory().data(), kAnyOwner);
+  const auto find_value = [&](std::string_view key) {
+    const StoredValue value = copies.find_value(store, request.owner, key);
+    return ByteSpan(value.data, value.size);
+  };
+  if (request.context_id) {
+    return Bytes::copy_from(find_value(make_group_data_key(*request.context_id)));
+  }
+  const EntryList data = read_rank_data(find_value);
+  return encode_entries(data.get_entries(), data.get_version());
 }
 
 void PmixService::start_get(const Peer& peer, const wire::pmi::GetRankDataT& request) {

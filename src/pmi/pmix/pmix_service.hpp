@@ -46,6 +46,8 @@ class PmixService {
   uint64_t make_context_id(const wire::pmi::EnterFenceT& request, const GroupMembers& members);
   std::vector<GroupValue> list_group_values(Rank rank, uint64_t context_id,
                                             const Bytes& group_info) const;
+  void fetch_rank(const Peer& peer, const wire::pmi::FetchRankT& request);
+  Bytes encode_fenced_data(const wire::pmi::FetchRankT& request, const RecordCopies& copies) const;
   void start_get(const Peer& peer, const wire::pmi::GetRankDataT& request);
   uint32_t get_min_program_index(const wire::pmi::GetRankDataT& request) const;
   void send_local_data(const Peer& peer, const wire::pmi::GetRankDataT& request);

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # 64 nodes of one machine fence a table of 1.25 times a node's store limit, and all of them read every value.
 # Expected: every get succeeds after the successful fence. With CONTROL=1 only one node reads.
 . "$(dirname "$0")/../support/mock_cgroup.sh"

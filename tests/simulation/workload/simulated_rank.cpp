@@ -199,15 +199,15 @@ void SimulatedRank::read_in_sequence(IndexSet owners) {
 void SimulatedRank::read_value(const Round& round, Rank owner, const IndexSet& later_owners) {
   const StoreReader reader(node_.store.get_segment(job_id_)->get_memory().data(), rank_);
   const auto check_value = [this, reader, &round, owner, later_owners,
-                            start_time = context_.get_time()](Status status) {
+                            start_time = context_.get_time()](const RecordCopies& copies) {
     if (!is_running()) return;
     if (context_.is_overdue(context_.scenario.get_node(rank_), start_time)) {
       report_violation("P2: rank {} waited over 10 s for a value of rank {}", rank_, owner);
     }
     const std::optional<ByteSpan>& expected = round.steps[owner].value;
-    const StoredValue value = reader.find_value(owner, round.key);
+    const StoredValue value = copies.find_value(reader, owner, round.key);
     const bool is_expected_value =
-        status == Status::kOk && expected.has_value() == (value.data != nullptr) &&
+        expected.has_value() == (value.data != nullptr) &&
         (!expected || as_string_view({value.data, value.size}) == as_string_view(*expected));
     context_.notify_observers(&Observer::on_value_read, rank_, owner, is_expected_value);
     read_in_sequence(later_owners);
@@ -215,12 +215,12 @@ void SimulatedRank::read_value(const Round& round, Rank owner, const IndexSet& l
   };
   ++pending_read_count_;
   if (!reader.is_stale(owner)) {
-    check_value(Status::kOk);
+    check_value({});
     return;
   }
   session_.send_request(rank_, [=, this] {
-    node_.fence.fetch_rank(job_id_, rank_, owner, [=, this](Status status) {
-      if (is_running()) session_.send_reply([=] { check_value(status); });
+    node_.fence.fetch_rank(job_id_, rank_, owner, [=, this](const RecordCopies& copies) {
+      if (is_running()) session_.send_reply([=] { check_value(copies); });
     });
   });
 }

@@ -67,17 +67,17 @@ class FenceCluster : public SimulatedMeshCluster {
     return {get_node(rank).store.get_segment(kJobId)->get_memory().data(), rank};
   }
 
-  size_t get_reserved_bytes(Rank rank) {
-    return get_node(rank).store.find_job_store(kJobId)->get_reserved_bytes();
-  }
+  JobStore& get_job_store(Rank rank) { return *get_node(rank).store.find_job_store(kJobId); }
+  size_t get_reserved_bytes(Rank rank) { return get_job_store(rank).get_reserved_bytes(); }
 
   size_t get_preallocation_end_offset(Rank rank) {
     return dynamic_cast<const HeapSegment&>(*get_node(rank).store.get_segment(kJobId))
         .get_preallocation_end_offset();
   }
 
-  std::optional<std::string_view> get_value(Rank reader, Rank owner, std::string_view key) {
-    const StoredValue value = get_reader(reader).find_value(owner, key);
+  std::optional<std::string_view> get_value(Rank reader, Rank owner, std::string_view key,
+                                            const RecordCopies& copies = {}) {
+    const StoredValue value = copies.find_value(get_reader(reader), owner, key);
     if (value.data == nullptr) return std::nullopt;
     return as_string_view({value.data, value.size});
   }

@@ -122,11 +122,9 @@ class StoreLimitSchedule {
       const std::vector<Rank> readers = (puts_[index].readers & live_ranks_).to_vector();
       if (readers.empty()) continue;
       const Rank reader = readers[draw_number(reader_count) % readers.size()];
-      const auto check_value = [this, &pending_count, reader, index](Status status) {
+      const auto check_value = [this, &pending_count, reader, index](const RecordCopies& copies) {
         --pending_count;
-        if (status == Status::kLimitExceeded && fence_data_ == wire::FenceData::Stream) return;
-        EXPECT_EQ(status, Status::kOk);
-        EXPECT_TRUE(cluster_.get_value(reader, puts_[index].rank, std::to_string(index)) ==
+        EXPECT_TRUE(cluster_.get_value(reader, puts_[index].rank, std::to_string(index), copies) ==
                     make_value(index, puts_[index].size))
             << "reader " << reader << ", put " << index << " of rank " << puts_[index].rank;
       };
@@ -135,7 +133,7 @@ class StoreLimitSchedule {
         cluster_.get_participant(reader).fetch_rank(FenceCluster::kJobId, reader, puts_[index].rank,
                                                     check_value);
       } else {
-        check_value(Status::kOk);
+        check_value({});
       }
     }
     wait_for_completions(pending_count);

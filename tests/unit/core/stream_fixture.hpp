@@ -55,15 +55,15 @@ class StreamTest : public testing::Test {
     run_fence(all_ranks_);
   }
 
-  // Like banyan_get. Checks the value and counts the status.
+  // Like banyan_get. Checks the value and counts the read.
   void start_read(
       Rank reader, Rank owner, const std::string& key = "key",
       const std::function<void()>& on_success = [] {}) {
-    const auto complete_read = [=, this](Status status) {
-      ++read_counts_[status];
-      if (status != Status::kOk) return;
+    const auto complete_read = [=, this](const RecordCopies& copies) {
+      ++read_counts_[Status::kOk];
+      bypass_count_ += copies.empty() ? 0 : 1;
       const auto expected = values_.find({owner, key});
-      const auto value = cluster_->get_value(reader, owner, key);
+      const auto value = cluster_->get_value(reader, owner, key, copies);
       EXPECT_TRUE(expected == values_.end() ? !value : value == expected->second)
           << "reader " << reader << ", owner " << owner << ", key " << key;
       cluster_->get_scheduler().schedule_task({}, on_success);
@@ -73,7 +73,7 @@ class StreamTest : public testing::Test {
       cluster_->get_participant(reader).fetch_rank(FenceCluster::kJobId, reader, owner,
                                                    complete_read);
     } else {
-      complete_read(Status::kOk);
+      complete_read({});
     }
   }
 
@@ -149,6 +149,7 @@ class StreamTest : public testing::Test {
   IndexSet all_ranks_;
   uint32_t put_count_ = 0;
   uint32_t miss_count_ = 0;
+  uint32_t bypass_count_ = 0;
   std::map<std::pair<Rank, std::string>, std::string> values_;
   std::map<Status, uint32_t> read_counts_;
   std::map<NodeIndex, uint64_t> counted_bytes_;

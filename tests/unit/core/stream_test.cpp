@@ -785,13 +785,13 @@ TEST_F(StreamTest, TableThatBarelyFitsIsReadableEverywhere) {
   expect_reads(all_ranks_, all_ranks_);
 }
 
-TEST_F(StreamTest, TablePastTheLimitIsReadableUntilTheStoreIsFull) {
+TEST_F(StreamTest, TablePastTheLimitIsReadable) {
   run_wireup(1, 30 * kNodeBytes);
   cluster_->run_for(3s);
   expect_reads(all_ranks_, IndexSet({0, 12}));
   for (Rank owner = 0; owner < kNodeCount; ++owner) start_read(0, owner);
-  EXPECT_EQ(collect_success_count(), 29U);
-  EXPECT_EQ(read_counts_[Status::kLimitExceeded], kNodeCount - 29);
+  EXPECT_EQ(collect_success_count(), kNodeCount);
+  EXPECT_LE(cluster_->get_reserved_bytes(0), 30 * kNodeBytes);
   run_fence(all_ranks_);
 }
 
@@ -806,6 +806,7 @@ TEST_F(StreamTest, PrefetchPastTheLimitLeavesHalfOfTheOverflowToGets) {
   ASSERT_GE(owners.size(), 10U);
   for (const Rank owner : std::span(owners).first(10)) start_read(0, owner);
   EXPECT_EQ(collect_success_count(), 10U);
+  EXPECT_EQ(bypass_count_, 0U);
 }
 
 TEST_F(StreamTest, OneNodeCanMakeTheFenceCollect) {

@@ -19,7 +19,7 @@ class FetchServerTest : public StreamTest {
     mapping_ = os::map_shared_file(server_->get_descriptor()->get(), sizeof(FetchMailbox));
     mailbox_ = static_cast<FetchMailbox*>(mapping_.get());
     const Rank owner = select_stale_owner();
-    for (const Rank reader : {6, 7}) server_->fetch_rank(reader, owner, [](Status) {});
+    for (const Rank reader : {6, 7}) server_->fetch_rank(reader, owner, [](const RecordCopies&) {});
     for (const uint32_t local_rank : {0, 1}) write_request(local_rank, owner);
     for (int step = 0; step < 1000 && mailbox_->slots[1] != 0; ++step) cluster_->run_for(100us);
     ASSERT_EQ(mailbox_->unresumed_count, 2U);

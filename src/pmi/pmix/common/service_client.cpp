@@ -13,6 +13,8 @@ static_assert(kForeignRank == PMIX_RANK_VALID);
 static_assert(kAnyOwner == PMIX_RANK_UNDEF);
 
 constexpr size_t kMaxLogSize = size_t{1} << 20;
+// Bounds the data that the daemon queues for this client.
+constexpr size_t kMaxDataFetchCount = 8;
 
 // Open MPI's only fence with another job is that of MPI_Comm_disconnect.
 wire::pmi::ConnectionChange get_connection_change(const Program& caller,
@@ -219,35 +221,54 @@ void ServiceClient::start_get(const ProgramHandle& caller, const Get& get,
   if (!reads_store) {
     request_data(caller, get, completion);
   } else if (!needs_fetch(get.owner)) {
-    read_store(caller, get, completion);
+    read_store(caller, get, completion, std::nullopt);
   } else {
-    fetch_rank(*caller, get.owner, completion,
-               [this, caller, get, completion] { read_store(caller, get, completion); });
+    fetch_rank({.reader = caller->rank, .owner = get.owner, .context_id = get.context_id},
+               completion, [this, caller, get, completion](const BypassData& data) {
+                 read_store(caller, get, completion, data);
+               });
   }
 }
 
-void ServiceClient::fetch_rank(const Program& caller, Rank owner, const GetCompletion& completion,
-                               std::function<void()> task) {
-  if (!needs_fetch(owner)) {
-    task();
+void ServiceClient::fetch_rank(wire::pmi::FetchRankT request, const GetCompletion& completion,
+                               std::function<void(const BypassData&)> task) {
+  if (!needs_fetch(request.owner)) {
+    task(std::nullopt);
     return;
   }
-  send_request(wire::pmi::FetchRanksT{.reader = caller.rank,
-                                      .owners = IndexSet::from_indexes({owner}).to_wire()},
-               {},
-               [this, reader = Program{.rank = caller.rank}, owner, completion,
-                task = std::move(task)](const Response* response, const Bytes&) {
-                 if (response == nullptr) {
-                   completion({.status = PMIX_ERR_UNREACH});
-                 } else {
-                   fetch_rank(reader, owner, completion, task);
-                 }
-               });
+  request.accepts_data = data_fetch_count_ < kMaxDataFetchCount;
+  if (request.accepts_data) ++data_fetch_count_;
+  send_request(
+      request, {},
+      [this, request, completion, task = std::move(task)](const Response* response,
+                                                          const Bytes& payload) {
+        if (request.accepts_data) --data_fetch_count_;
+        if (response == nullptr) {
+          completion({.status = PMIX_ERR_UNREACH});
+        } else if (response->has_succeeded) {
+          fetch_rank(request, completion, task);
+        } else if (request.accepts_data) {
+          task(EntryList(Bytes::copy_from(payload.get_span())));
+        } else {
+          queued_fetches_.emplace_back([=, this] { fetch_rank(request, completion, task); });
+        }
+        start_queued_fetches();
+      });
 }
 
-ServiceClient::GetResult ServiceClient::read_latest_data(Rank owner) {
+// Once the connection is closed, each fetch fails inline, and its call of this finds no queue.
+void ServiceClient::start_queued_fetches() {
+  auto fetches = std::exchange(queued_fetches_, {});
+  for (; !fetches.empty() && data_fetch_count_ < kMaxDataFetchCount; fetches.pop_front()) {
+    fetches.front()();
+  }
+  queued_fetches_.splice(queued_fetches_.begin(), fetches);
+}
+
+ServiceClient::GetResult ServiceClient::read_latest_data(Rank owner,
+                                                         const BypassData& bypass_data) {
   GetResult result{.owner = owner};
-  result.data = read_rank_data([&](std::string_view key) {
+  result.data = bypass_data ? *bypass_data : read_rank_data([&](std::string_view key) {
     const StoredValue value = store_.find_value(owner, key);
     if (value.required_mapping_size != 0) result.status = PMIX_ERR_NOMEM;
     return ByteSpan(value.data, value.size);
@@ -263,10 +284,10 @@ ServiceClient::GetResult ServiceClient::read_latest_data(Rank owner) {
 }
 
 void ServiceClient::read_store(const ProgramHandle& caller, const Get& get,
-                               const GetCompletion& completion) {
+                               const GetCompletion& completion, const BypassData& bypass_data) {
   if (get.context_id) {
     const StoredValue value = store_.find_value(get.owner, make_group_data_key(*get.context_id));
-    EntryList data(Bytes(nullptr, {value.data, value.size}));
+    EntryList data = bypass_data.value_or(EntryList(Bytes(nullptr, {value.data, value.size})));
     if (data.find_entry(get.key) != nullptr) {
       completion({.owner = get.owner, .data = std::move(data), .is_group_data = true});
     } else {
@@ -276,7 +297,7 @@ void ServiceClient::read_store(const ProgramHandle& caller, const Get& get,
     }
     return;
   }
-  GetResult result = read_latest_data(get.owner);
+  GetResult result = read_latest_data(get.owner, bypass_data);
   if (result.status == PMIX_SUCCESS &&
       (get.needs_latest_data ||
        (!get.is_immediate && result.data.find_entry(get.key) == nullptr))) {
@@ -308,8 +329,10 @@ void ServiceClient::request_data(const ProgramHandle& caller, const Get& get,
         direct = std::move(result.data);
       }
       // A fence may have brought newer data meanwhile.
-      fetch_rank(*caller, owner, completion,
-                 [this, owner, completion] { completion(read_latest_data(owner)); });
+      fetch_rank({.reader = caller->rank, .owner = owner}, completion,
+                 [this, owner, completion](const BypassData& data) {
+                   completion(read_latest_data(owner, data));
+                 });
       return;
     }
     if (owner == kAnyOwner) result.owner = response->owner;

@@ -3,13 +3,14 @@
 //
 // A fence puts each participant's committed data into the store (rank_data.hpp). A get reads that
 // from the mapped segment, after a fetch if the fence has left it on its owner. If it lacks the
-// key, or the owner is on this node, the daemon answers.
+// key, the owner is on this node, or the store is full, the daemon answers.
 //
 // It is not thread-safe. A completion runs inside the call that starts its operation, or inside
 // handle_frame.
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 
@@ -160,25 +161,33 @@ class ServiceClient {
   void end_job(std::string reason);
 
  private:
+  // The payload of a FetchRank for whose records the store has no space.
+  using BypassData = std::optional<EntryList>;
+
   static constexpr IndexRange kAllRanks{0, PMIX_RANK_VALID};
 
   static pmix_status_t get_status(const Response* response, pmix_status_t failure_status);
   void change_group(const wire::pmi::GroupChangeT& change);
   void request_remote_data(const std::string& job_name, const Get& get,
                            const GetCompletion& completion);
-  // Runs `task` once the store has what the fences have published of `owner`.
-  void fetch_rank(const Program& caller, Rank owner, const GetCompletion& completion,
-                  std::function<void()> task);
-  void read_store(const ProgramHandle& caller, const Get& get, const GetCompletion& completion);
+  // Runs `task` once the store has what the fences have published of request.owner, or the daemon
+  // has sent that instead.
+  void fetch_rank(wire::pmi::FetchRankT request, const GetCompletion& completion,
+                  std::function<void(const BypassData&)> task);
+  void start_queued_fetches();
+  void read_store(const ProgramHandle& caller, const Get& get, const GetCompletion& completion,
+                  const BypassData& bypass_data);
   void request_data(const ProgramHandle& caller, const Get& get, const GetCompletion& completion);
   // The newer of the fenced data of a remote `owner` and that of the daemon's responses.
-  GetResult read_latest_data(Rank owner);
+  GetResult read_latest_data(Rank owner, const BypassData& bypass_data);
 
   JobKeys keys_;
   MappedStore& store_;
   std::function<void(const Frame&)> send_frame_;
   bool is_connected_ = true;
   uint64_t request_count_ = 0;
+  size_t data_fetch_count_ = 0;                       // pending, with accepts_data
+  std::list<std::function<void()>> queued_fetches_;   // that wait for one of those to end
   std::map<uint64_t, Completion> requests_;           // by id
   std::map<Rank, EntryList> direct_data_;             // by owner; only if newer than the store's
   std::map<std::string, IndexSet> invited_groups_;    // members, by name

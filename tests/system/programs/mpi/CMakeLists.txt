@@ -6,6 +6,8 @@ add_executable(pmix_calls pmix_calls.c)
 target_link_libraries(pmix_calls PRIVATE PkgConfig::PMIX)
 add_executable(pmix_jobs pmix_jobs.c)
 target_link_libraries(pmix_jobs PRIVATE PkgConfig::PMIX)
+add_executable(pmix_large_table pmix_large_table.c)
+target_link_libraries(pmix_large_table PRIVATE PkgConfig::PMIX Threads::Threads)
 # The tests link this with each libpmix. The target is for the linter.
 add_library(pmix_fences OBJECT EXCLUDE_FROM_ALL pmix_fences.c)
 target_link_libraries(pmix_fences PRIVATE PkgConfig::PMIX)

@@ -32,6 +32,18 @@ wait would meet the goal, but replace healthy hosts of a busy machine more often
 
 On 250 VMs, one launch of 1,984 nodes with 12 dead and 40 slow ones committed after 3.51 s. Healthy launches there took 0.84 to 1.56 s. 16,000 nodes with 96 dead and 320 slow ones took 4.12 s, against 1.55.
 
+## The last wait
+
+When the slow hosts outnumber the spares, the spares suffice only after seconds, and the wait of two spawns then followed. It protects healthy hosts that are a little late, which by then none is.
+It now starts when 99% of the needed daemons have called back. Simulated with 489 hosts of 33 nodes, 137 spares, 96 dead and 320 slow nodes, over eight seeds:
+
+| | Commit, ms | Slowest kept delay | Spares used |
+|---|---|---|---|
+| Before | 3,629 to 3,804 | 2,923 to 2,995 | 97 to 108 |
+| After | 3,330 to 3,504 | 2,613 to 2,965 | 125 to 132 |
+
+The commit follows the last callback that it needs by 33 to 45 ms. The 0.5 to 0.7 s beyond the slowest kept delay are that host's place in the spawn schedule, as in a healthy launch.
+
 ## Hosts with several nodes
 
 The test machines emulate 8 or 64 nodes each, and a fault of a machine hits all of them. Subtrees began anywhere in a host, so each of its nodes was tried from another host, one after

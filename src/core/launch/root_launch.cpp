@@ -17,7 +17,9 @@ namespace {
 constexpr size_t kMaxHostRangeCount = 16;
 // Callbacks have ceased this long after the last. Only then is a daemon evicted or a host omitted.
 constexpr Duration kCallbackSilence = std::chrono::milliseconds(800);
-// Once spares could complete the tree, the other hosts get the time of two spawns, in these bounds.
+// Once all but this fraction of the nodes have daemons, the other hosts get the time of two spawns,
+// in these bounds. After that, spares replace them as soon as they suffice.
+constexpr uint32_t kNodesPerLateNode = 100;
 constexpr Duration kMinReplacementDelay = std::chrono::milliseconds(300);
 constexpr Duration kMaxReplacementDelay = std::chrono::milliseconds(800);
 // The hosts that the launch waits for are named this long after the last callback or failure.
@@ -89,9 +91,10 @@ void RootLaunch::on_progress(wire::LaunchProgressT progress) {
 // Later callbacks do not restart the timer, so slow hosts that trickle in are replaced too.
 void RootLaunch::update_replacement_timer() {
   if (get_options().spare_node_count == 0) return;
-  const bool had_enough_daemons =
-      std::exchange(has_enough_daemons_, entries_.size() >= get_node_count());
-  if (had_enough_daemons || !has_enough_daemons_) return;
+  const uint32_t min_daemon_count = get_node_count() - get_node_count() / kNodesPerLateNode;
+  const bool had_most_daemons =
+      std::exchange(has_most_daemons_, entries_.size() >= min_daemon_count);
+  if (had_most_daemons || !has_most_daemons_) return;
   const Duration spawn_time =
       Duration(get_options().spawn_delay_us) + get_spawn_queue().get_mean_callback_latency();
   replacement_timer_.start(std::clamp(2 * spawn_time, kMinReplacementDelay, kMaxReplacementDelay),
@@ -195,7 +198,8 @@ bool RootLaunch::can_commit() const {
   const bool keeps_spares = get_options().is_resident || get_options().keeps_spare_nodes;
   for (SlotIndex slot = 0; slot < (keeps_spares ? slot_count_ : get_node_count()); ++slot) {
     if (!entries_.contains(slot) && !failure_causes_.contains(slot)) {
-      return !(has_enough_daemons_ && !keeps_spares ? replacement_timer_ : silence_timer_)
+      const bool can_replace_hosts = has_most_daemons_ && entries_.size() >= get_node_count();
+      return !(can_replace_hosts && !keeps_spares ? replacement_timer_ : silence_timer_)
                   .is_pending();
     }
   }

@@ -58,13 +58,13 @@ class RootLaunch final : public SpawnTree {
   std::optional<SlotIndex> fatal_slot_;  // of the first failure that the tree cannot tolerate
   bool has_pending_spawns_ = false;      // valid with fatal_slot_; outlives the SpawnQueue
   IndexSet missing_slots_;
-  bool is_joining_ = false;          // from on_daemons_ready on
-  bool is_confirming_ = false;       // can_commit has held since the last ConfirmationRequest
-  bool has_enough_daemons_ = false;  // with the spares that have called back
+  bool is_joining_ = false;        // from on_daemons_ready on
+  bool is_confirming_ = false;     // can_commit has held since the last ConfirmationRequest
+  bool has_most_daemons_ = false;  // counting the spares that have called back
   bool has_warned_of_stall_ = false;
   Timer timeout_timer_;
   Timer omission_timer_;     // pending while a silent host without a spare is awaited
-  Timer replacement_timer_;  // pending while a host is awaited although a spare is ready
+  Timer replacement_timer_;  // pending while a host is awaited even if a spare is ready
   Timer silence_timer_;      // pending while callbacks keep arriving
   Timer stall_timer_;
   Timer failure_timer_;  // pending while the results of pending spawns are awaited

@@ -742,6 +742,17 @@ TEST(SpareNodes, ReplaceSlowHostsThatKeepCallingBack) {
   EXPECT_LT(cluster.get_root().commit_latency / 1ms, 1500);  // the last takes 2,925 ms
 }
 
+TEST(SpareNodes, ReplaceSlowHostsAtOnceWhenTheyFinallySuffice) {
+  Cluster cluster(1002);
+  cluster.spec.options->spare_node_count = 2;
+  cluster.behaviors = {{100, kHungSpawn}, {300, kHungSpawn}, {500, {.latency = 2s}}};
+  cluster.launch_and_run_for(20s);
+  ASSERT_EQ(get_committed_hosts(cluster).size(), 1000U);
+  const Duration slow_host_latency =
+      std::ranges::find(cluster.processes, 500U, &LaunchProcess::slot)->commit_latency;
+  EXPECT_LT(slow_host_latency / 1ms, 100);  // from the start of its daemon
+}
+
 TEST(SpareNodes, LaunchFailsWhenFailuresOutnumberThem) {
   Cluster cluster(9);
   cluster.spec.options->spare_node_count = 1;

@@ -54,6 +54,24 @@ So the limit is the path into that VM, which carries 280 MB/s of plain TCP: **7.
 | A common part of the table on every node, and only the rest in the backup | 33 nodes share 71 MB/s, so 10 s move 1% of the table |
 | No backup where any death ends the job | Already so with `--on-failure abort` and in MPI jobs. A libbanyan job outlives deaths by default |
 
+## Packets on the backup's link
+
+The backup's host received 220 MB/s where plain TCP gave it 280, so I captured its packets. The test bed is three network namespaces with an MTU of 60,000: the launcher, a router that queues at 200 Mbit/s,
+and 64 gateways with 8 contributions of 130 KB each. That is 66.6 MB of values, or 1,110 full packets. Three alternating launches each; every row adds one change:
+
+| Change | MB received | Of which duplicates | Packets in | Bare acknowledgements out | Other packets out |
+|---|---|---|---|---|---|
+| Before | 71.5 to 72.0 | 6.4 to 7.1% | 1,729 to 1,820 | 1,072 to 1,154 | 398 to 435 |
+| A receive buffer of 2 MiB from the start | 68.4 to 68.6 | 2.2 to 2.6% | 1,718 to 1,738 | 1,173 to 1,190 | 368 to 397 |
+| A gateway offers its group once it is complete, and later offers join their link's position in the queue | 67.4 to 67.5 | 0.9% | 1,614 to 1,653 | 1,019 to 1,061 | 319 to 341 |
+| Delayed acknowledgements after each grant | 67.5 to 67.7 | 0.9 to 1.3% | 1,591 to 1,631 | 694 to 735 | 312 to 326 |
+
+**The duplicates were loss probes.** A new link has measured the round trip of an empty queue, and its first burst waits 100 ms in a full one. The probe sends new data if the receive window allows it, and
+otherwise repeats a segment. The kernel's first window of 64 KiB allowed none, and also cut the first segments to 32 KiB. Plain TCP, with 8 MB per link, hardly pays for either.
+`net.core.rmem_max` caps the buffer; at the 208 KiB of older kernels the window is still three times the default.
+
+Wrong guess: that the format wastes bytes. A value of 2,048 bytes takes 2,072 with its header and a short key, and frames and TLS add 0.4%.
+
 ## Deleted
 
 Substitutes for dead holders, the votes for restored copies, resumption and completion, the background transfer with its pauses, the report's

@@ -80,6 +80,11 @@ void BackupClient::start_upload(const FenceId& id, NodeIndex owner,
   if (std::ranges::none_of(session.pending_uploads, is_offered)) send_offers(session);
 }
 
+void BackupClient::flush_offers(JobId job_id) {
+  const auto entry = sessions_.find(job_id);
+  if (entry != sessions_.end()) send_offers(entry->second);
+}
+
 UploadState BackupClient::get_upload_state(const FenceId& id, const IndexSet& owners) const {
   if (owners.empty()) return UploadState::kStored;
   const auto session = sessions_.find(id.job_id);

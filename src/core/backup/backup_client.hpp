@@ -50,6 +50,8 @@ class BackupClient : private LinkHandler {
 
   // Ignores a repeated call.
   void start_upload(const FenceId& id, NodeIndex owner, std::span<const StoredSlice> slices);
+  // Offers the started uploads now, and not at the backup's next answer.
+  void flush_offers(JobId job_id);
   // An upload that has not started is pending.
   UploadState get_upload_state(const FenceId& id, const IndexSet& owners) const;
   void erase_uploads(const FenceId& id);

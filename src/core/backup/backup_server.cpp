@@ -14,6 +14,7 @@ constexpr size_t kMaxLinkBatchBytes = size_t{1} << 20;
 // After so many intervals without a slice, the grants no longer count against the window.
 constexpr uint32_t kMaxIdleIntervalCount = 5;
 constexpr uint32_t kIntervalsPerEmptyGrant = 40;
+constexpr uint32_t kIntervalsPerEarlyReceipt = 20;
 // A job that has not fenced by then gains little from the preallocation, or needs no backup.
 constexpr Duration kSpareStoreTimeout = std::chrono::seconds(30);
 // The size of the table is only a guess.
@@ -66,6 +67,7 @@ void BackupServer::on_link_closed(LinkId link, CloseReason /*reason*/,
                                   const std::string& /*detail*/) {
   uploads_.erase(uploads_.lower_bound({link, {}}), uploads_.lower_bound({link + 1, {}}));
   unsent_receipts_.erase(link);
+  queued_uploads_.erase(link);
 }
 
 void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
@@ -92,7 +94,8 @@ void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
     return;
   }
   uploads_[key] = {.granted_count = static_cast<uint32_t>(contribution.slices.size())};
-  queued_uploads_.push_back(key);
+  if (!queued_uploads_.contains(link)) queued_links_.push_back(link);
+  queued_uploads_[link].push_back(key);
   window_timer_.start_unless_pending(kWindowInterval, [this] { update_window(); });
 }
 
@@ -121,7 +124,8 @@ void BackupServer::handle_chunk(LinkId link, const wire::TransferChunkT& chunk,
   if (contribution.is_complete()) {
     end_upload(key, /*is_stored=*/true);
   } else if (held_count == upload->second.granted_count) {
-    queued_uploads_.push_front(key);
+    if (!queued_uploads_.contains(link)) queued_links_.push_front(link);
+    queued_uploads_[link].push_front(key);
   }
 }
 
@@ -143,13 +147,15 @@ bool BackupServer::is_window_full() const {
   return byte_count >= window_bytes_;
 }
 
-// A receipt waits for the link's other uploads, at most until the next update_window.
+// A node's vote needs all of its receipts for a fence, so earlier ones only show progress.
 void BackupServer::end_upload(const UploadKey& key, bool is_stored) {
   uploads_.erase(key);
   unsent_receipts_[key.link].push_back(
       {.id = encode_fence_id(key.id), .owner = key.owner, .is_stored = is_stored});
-  const auto next = uploads_.lower_bound({key.link, {}});
-  if (next == uploads_.end() || next->first.link != key.link) send_receipts(key.link);
+  const auto next = uploads_.lower_bound({key.link, key.id});
+  const bool is_last =
+      next == uploads_.end() || next->first.link != key.link || next->first.id != key.id;
+  if (is_last || !is_stored) send_receipts(key.link);
 }
 
 void BackupServer::send_receipts(LinkId link) {
@@ -160,13 +166,15 @@ void BackupServer::send_receipts(LinkId link) {
 }
 
 void BackupServer::grant_slices() {
-  while (!queued_uploads_.empty() && !is_window_full()) {
-    const LinkId link = queued_uploads_.front().link;
-    for (size_t batch_bytes = 0; batch_bytes < kMaxLinkBatchBytes && !queued_uploads_.empty() &&
-                                 queued_uploads_.front().link == link;
-         queued_uploads_.pop_front()) {
-      batch_bytes += send_grant(queued_uploads_.front());
+  while (!queued_links_.empty() && !is_window_full()) {
+    std::list<UploadKey>& keys = queued_uploads_[queued_links_.front()];
+    for (size_t batch_bytes = 0; batch_bytes < kMaxLinkBatchBytes && !keys.empty();
+         keys.pop_front()) {
+      batch_bytes += send_grant(keys.front());
     }
+    if (!keys.empty()) continue;
+    queued_uploads_.erase(queued_links_.front());
+    queued_links_.pop_front();
   }
 }
 
@@ -189,6 +197,15 @@ size_t BackupServer::send_grant(const UploadKey& key) {
   return byte_count;
 }
 
+void BackupServer::send_empty_grants() {
+  for (const auto& [link, keys] : queued_uploads_) {
+    for (const UploadKey& key : keys) {
+      const wire::BackupGrantT grant{.id = encode_fence_id(key.id), .slices = {key.owner, 0, 0}};
+      transport_.send_frame(link, make_frame(grant));
+    }
+  }
+}
+
 void BackupServer::update_window() {
   window_bytes_ = std::max(kMinWindowBytes, window_bytes_ / 2 + interval_bytes_);
   idle_interval_count_ = std::exchange(interval_bytes_, 0) == 0 ? idle_interval_count_ + 1 : 0;
@@ -197,14 +214,11 @@ void BackupServer::update_window() {
     granted_bytes_.clear();
   }
   ++interval_count_;
-  while (!unsent_receipts_.empty()) send_receipts(unsent_receipts_.begin()->first);
-  grant_slices();
-  if (interval_count_ % kIntervalsPerEmptyGrant == 0) {
-    for (const auto& [link, id, owner] : queued_uploads_) {
-      transport_.send_frame(
-          link, make_frame(wire::BackupGrantT{.id = encode_fence_id(id), .slices = {owner, 0, 0}}));
-    }
+  if (interval_count_ % kIntervalsPerEarlyReceipt == 0) {
+    while (!unsent_receipts_.empty()) send_receipts(unsent_receipts_.begin()->first);
   }
+  grant_slices();
+  if (interval_count_ % kIntervalsPerEmptyGrant == 0) send_empty_grants();
   if (!uploads_.empty()) window_timer_.start(kWindowInterval, [this] { update_window(); });
 }
 

@@ -13,6 +13,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <set>
 
@@ -76,6 +77,8 @@ class BackupServer : private LinkHandler {
   void grant_slices();
   // Returns the number of bytes that it has granted.
   size_t send_grant(const UploadKey& key);
+  // Shows the nodes whose uploads are queued that the backup is not silent.
+  void send_empty_grants();
   void update_window();
 
   Transport& transport_;
@@ -86,7 +89,9 @@ class BackupServer : private LinkHandler {
   std::set<JobId> released_jobs_;
   std::map<UploadKey, Upload> uploads_;
   std::map<LinkId, std::vector<wire::BackupReceiptT>> unsent_receipts_;
-  std::deque<UploadKey> queued_uploads_;  // may have slices that are not granted
+  // The uploads that may have slices that are not granted. A link's later offers join its first.
+  std::map<LinkId, std::list<UploadKey>> queued_uploads_;
+  std::deque<LinkId> queued_links_;  // in the order of service; may have closed
   size_t window_bytes_ = kMinWindowBytes;
   // Those that have not arrived and count against the window, by Upload::grant_interval.
   std::map<uint32_t, size_t> granted_bytes_;

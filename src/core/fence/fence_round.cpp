@@ -213,7 +213,11 @@ void FenceRound::upload_contribution(NodeIndex owner) {
   const std::vector<StoredSlice>* slices = owner == services_.tree.mesh.get_self()
                                                ? &own_slices_
                                                : services_.exchange.find_contribution(id_, owner);
-  if (slices != nullptr) services_.backup.start_upload(id_, owner, *slices);
+  if (slices == nullptr) return;
+  services_.backup.start_upload(id_, owner, *slices);
+  started_owners_.insert(owner);
+  // The backup then grants the whole group at once.
+  if (started_owners_.contains(uploaded_owners_)) services_.backup.flush_offers(id_.job_id);
 }
 
 // All nodes hold their copies by now, and the time of those shows how slow the network and the

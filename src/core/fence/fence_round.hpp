@@ -77,6 +77,7 @@ class FenceRound {
   std::vector<StoredSlice> own_slices_;
   std::vector<wire::BlockSlice> inline_slices_;
   IndexSet uploaded_owners_;  // whose contributions this node uploads
+  IndexSet started_owners_;   // whose uploads have started
   FenceFaults faults_;
   Duration min_backup_timeout_{};  // zero if no collection may race with the uploads
   bool has_entered_ = false;

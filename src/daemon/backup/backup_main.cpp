@@ -45,7 +45,8 @@ void serve_nodes(const wire::BackupTicketT& ticket) {
                                            .incarnation = incarnation,
                                            .interface = ticket.interface,
                                            .first_port = ticket.first_port,
-                                           .last_port = ticket.last_port});
+                                           .last_port = ticket.last_port,
+                                           .receives_bursts = true});
   BackupServer server(scheduler, network.get_transport(net::Service::kMesh), create_private_segment,
                       get_backup_limit_bytes());
   wire::BackupLocationT location;

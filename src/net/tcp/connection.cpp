@@ -322,6 +322,8 @@ void Connection::schedule_write() {
 
 void Connection::handle_writable() {
   const EncryptedWriter::Result result = writer_.write_buffer(*context_);
+  // The kernel clears this whenever a delayed acknowledgement times out.
+  if (context_->delays_acknowledgements) set_option(socket_, IPPROTO_TCP, TCP_QUICKACK, 0);
   is_write_pending_ = result != EncryptedWriter::Result::kDrained;
   switch (result) {
     case EncryptedWriter::Result::kLimited:

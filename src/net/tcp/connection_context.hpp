@@ -31,6 +31,8 @@ struct ConnectionContext {
   bool reports_early_stalls = false;
   // Connection::is_stalled also covers a link that has received nothing for 1 s, and sends nothing.
   bool probes_idle_links = false;
+  // What follows a write is acknowledged at every second segment, even on a new or idle link.
+  bool delays_acknowledgements = false;
   AsioScheduler scheduler{io_context};
   EgressLimiter egress_limiter{scheduler};
   // While false, established connections are not read.

@@ -74,6 +74,12 @@ asio::error_code Listener::open_acceptors(const std::vector<Address>& addresses,
   return {};
 }
 
+void Listener::set_receive_buffer(int size_bytes) {
+  for (tcp::acceptor& acceptor : acceptors_) {
+    setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_RCVBUF, &size_bytes, sizeof size_bytes);
+  }
+}
+
 void Listener::start_accepting() {
   for (size_t index = 0; index < acceptors_.size(); ++index) wait_for_connections(index);
 }

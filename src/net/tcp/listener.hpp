@@ -31,6 +31,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
   // Throws std::runtime_error if none is free.
   uint16_t bind_port(const std::vector<Address>& addresses, uint16_t first_port,
                      uint16_t last_port);
+  // After bind_port. Applies to the connections that arrive from now on.
+  void set_receive_buffer(int size_bytes);
   void start_accepting();
 
  private:

@@ -13,6 +13,10 @@
 namespace banyan::net {
 namespace {
 
+// The kernel's first window of 64 KiB would halve a burst's first segments, and make the sender's
+// loss probes repeat them while they wait in this host's queue.
+constexpr int kBurstBufferBytes = 2 << 20;
+
 std::vector<Address> get_bind_addresses(const std::vector<Address>& advertised_addresses,
                                         const NetworkOptions& options) {
   if (!options.interface.empty()) return advertised_addresses;
@@ -148,6 +152,10 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
   }
   const uint16_t port = state_->listener->bind_port(get_bind_addresses(addresses, options),
                                                     options.first_port, options.last_port);
+  if (options.receives_bursts) {
+    state_->listener->set_receive_buffer(kBurstBufferBytes);
+    state_->get_tcp_transport(Service::kMesh).delay_acknowledgements();
+  }
   state_->endpoint = make_endpoint(addresses, port);
   state_->is_loopback_only = addresses.front().is_loopback() && has_only_loopback(local_addresses);
   state_->listener->start_accepting();

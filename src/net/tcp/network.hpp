@@ -41,6 +41,9 @@ struct NetworkOptions {
   // Inclusive. 0: a port that the kernel chooses.
   uint16_t first_port = 0;
   uint16_t last_port = 0;
+  // Many kMesh links each deliver a burst of about 1 MiB, on request. They get a receive window of
+  // that size from the start, and half of the acknowledgements (journal/fence-backup.md).
+  bool receives_bursts = false;
   // False: outgoing links only.
   bool is_listening = true;
   // Adds an X25519 exchange to each handshake, for a long-lived key. Must match the peer's.

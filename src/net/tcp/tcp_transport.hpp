@@ -21,6 +21,7 @@ class TcpTransport : public Transport,
                Service service, uint64_t incarnation);
   ~TcpTransport() override;
 
+  void delay_acknowledgements() { context_.delays_acknowledgements = true; }
   void set_handler(LinkHandler* handler) override;
   LinkId open_link(const Endpoint& endpoint, uint64_t incarnation) override;
   void send_frame(LinkId link, Frame frame) override;

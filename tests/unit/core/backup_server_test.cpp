@@ -16,10 +16,15 @@ class MockGateway : private LinkHandler {
   MockGateway(Scheduler& scheduler, SimulatedBackup& backup, IndexRange owners, Duration delay)
       : scheduler_(scheduler), transport_(backup.add_transport(scheduler)), delay_(delay) {
     transport_.set_handler(this);
-    const LinkId link = transport_.open_link({}, 0);
+    link_ = transport_.open_link({}, 0);
+    send_offers(owners);
+  }
+
+  void send_offers(IndexRange owners) {
     for (NodeIndex owner = owners.first; owner < owners.end; ++owner) {
-      transport_.send_frame(link, make_frame(wire::BackupOfferT{
-                                      .rank_count = 1, .contribution = {owner, 1, 1, kSliceSize}}));
+      transport_.send_frame(
+          link_, make_frame(wire::BackupOfferT{.rank_count = 1,
+                                               .contribution = {owner, 1, 1, kSliceSize}}));
     }
   }
 
@@ -52,6 +57,7 @@ class MockGateway : private LinkHandler {
   Scheduler& scheduler_;
   Transport& transport_;
   Duration delay_;
+  LinkId link_ = 0;
   uint32_t receipt_count_ = 0;
   std::set<TimePoint> arrival_times_;
 };
@@ -82,6 +88,21 @@ TEST_F(BackupServerTest, GroupSharesOnePacketOfGrantsAndOneOfReceipts) {
   for (uint32_t index = 0; index < kGatewayCount; ++index) add_gateway(5ms);
   scheduler_.run_for(1s);
   ASSERT_EQ(count_receipts(), kGatewayCount * kGroupSize);
+  size_t packet_count = 0;
+  for (const MockGateway& gateway : gateways_) packet_count += gateway.get_packet_count();
+  EXPECT_LT(packet_count, kGatewayCount * 5 / 2);
+}
+
+TEST_F(BackupServerTest, LaterOffersJoinTheQueuedOnesOfTheirLink) {
+  for (uint32_t index = 0; index < kGatewayCount; ++index) add_gateway(40ms);
+  scheduler_.run_for(10ms);
+  NodeIndex first_owner = kGatewayCount * kGroupSize;
+  for (MockGateway& gateway : gateways_) {
+    gateway.send_offers({first_owner, first_owner + kGroupSize});
+    first_owner += kGroupSize;
+  }
+  scheduler_.run_for(2s);
+  ASSERT_EQ(count_receipts(), 2 * kGatewayCount * kGroupSize);
   size_t packet_count = 0;
   for (const MockGateway& gateway : gateways_) packet_count += gateway.get_packet_count();
   EXPECT_LT(packet_count, kGatewayCount * 5 / 2);

@@ -189,12 +189,15 @@ def run_connections(run: Run, library: str) -> None:
     if library.startswith("openmpi"):
         victim = run.generator.choice(run.read_events("start"))
         run.inject_fault(run.generator.choice(FATAL_FAULTS), victim)
+        exit_status = wait_for_exit(jobs[victim.job == "client"])
+        run.check_promise("connect.death_is_a_failure", exit_status not in (0, None), victim)
+        if victim.job == "client":  # Between two connections, the server waits for another.
+            Path("stop").touch()
+            jobs.append(run.start_command("run", *options, program, "client", "last_client", 0))
         for job in jobs:
-            exit_status = wait_for_exit(job)
-            detail = f"status {exit_status}, {run.faults[-1]}, {victim}: {read_stderr(job)}"
+            detail = f"status {wait_for_exit(job)}, {run.faults[-1]}, {victim}: {read_stderr(job)}"
             delay_s = time.monotonic() - run.faults[-1].end_time
             run.check_delay("connect.death_ends_both_in_15_s", delay_s, JOB_END_DEADLINE_S, detail)
-            run.check_promise("connect.death_is_a_failure", exit_status != 0, detail)
     else:
         Path("stop").touch()
         for job in jobs:

@@ -20,6 +20,12 @@ still the latest. It copies each put once, however many fences follow.
 
 Relays were already right: one that cannot cache a reply refuses, and the requester asks a holder. The backup's replies take the same path as a holder's. Prefetches still stop at a full store.
 
+## A node that is alone on its machine
+
+The default streams an oversized table only if it fits a machine's other shares, and the vote took the lowest of those. A lone node has none, so one spare on a machine of its own would have failed the
+fence of a million ranks. A reviewer found that by reading. No get depends on that memory any more, so the vote now takes the highest. For the list of blocks, which lets nodes reserve the table,
+it takes the lowest limit: the spare would otherwise make the root send 512 KB to each of 16,000 nodes.
+
 ## Options
 
 | Option | Result |

@@ -170,9 +170,11 @@ void FenceCoordinator::plan_transfer(OpenFence& fence, const wire::FenceEnterVot
   if (!request.is_streamed) return;
   request.owners = owners.to_wire();
   request.needs_backup = vote.needs_backup;
-  request.is_reservation_optional = table_bytes <= vote.max_unreserved_bytes;
-  // A node holds at most limit_bytes of the table already.
-  fence.exceeds_every_limit = table_bytes / 2 > vote.limit_bytes;
+  request.is_reservation_optional =
+      !vote.needs_reservation && table_bytes <= vote.max_unreserved_bytes;
+  // A node holds at most limit_bytes of the table already. The transfer graph needs all nodes, so
+  // the few with a larger limit reserve nothing either.
+  fence.exceeds_some_limit = table_bytes / 2 > vote.limit_bytes;
   if (vote.needs_backup && fence.job.spec.fence_data == wire::FenceData::Auto &&
       table_bytes <= vote.free_bytes) {
     request.backup_timeout_us =
@@ -184,7 +186,7 @@ void FenceCoordinator::request_transfer(OpenFence& fence) {
   wire::FenceTransferRequestT request = fence.transfer_request;
   const bool must_fit = !request.is_streamed || !request.is_reservation_optional;
   request.is_reservation_only = must_fit && std::exchange(fence.is_near_limit, false);
-  if (!must_fit && fence.exceeds_every_limit) request.block_ranges.clear();
+  if (!must_fit && fence.exceeds_some_limit) request.block_ranges.clear();
   fence.stage = request.is_reservation_only ? Stage::kReserving : Stage::kTransferring;
   tree_.announcer.announce_frame(fence.nodes, make_frame(request), Durability::kTransient);
 }

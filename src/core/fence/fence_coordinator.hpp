@@ -54,7 +54,7 @@ class FenceCoordinator : private JobObserver {
     wire::FenceTransferRequestT transfer_request;  // the last one, with all block_ranges
     bool is_near_limit = false;
     bool is_backup_late = false;
-    bool exceeds_every_limit = false;
+    bool exceeds_some_limit = false;
     std::vector<uint8_t> result;  // of the collective
     TimePoint confirm_request_time;
     Timer failure_timer;

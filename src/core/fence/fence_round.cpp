@@ -61,6 +61,8 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
   vote.free_bytes = store.get_free_bytes();
   vote.limit_bytes = store.get_limit_bytes();
   vote.max_unreserved_bytes = can_stream ? get_max_unreserved_bytes() : 0;
+  vote.needs_reservation =
+      !store.can_bypass() && services_.job.spec.fence_data != wire::FenceData::Stream;
   vote.can_stream = can_stream;
   vote.needs_backup = !services_.streams.are_deaths_fatal(services_.job);
   const bool is_stream_likely =

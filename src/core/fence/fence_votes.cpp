@@ -22,8 +22,9 @@ void merge_enter_votes(wire::FenceEnterVoteT& total, const wire::FenceEnterVoteT
   total.table_size = {total.table_size.total_bytes() + vote.table_size.total_bytes(),
                       total.table_size.new_bytes() + vote.table_size.new_bytes()};
   total.free_bytes = std::min(total.free_bytes, vote.free_bytes);
-  total.limit_bytes = std::max(total.limit_bytes, vote.limit_bytes);
-  total.max_unreserved_bytes = std::min(total.max_unreserved_bytes, vote.max_unreserved_bytes);
+  total.limit_bytes = std::min(total.limit_bytes, vote.limit_bytes);
+  total.max_unreserved_bytes = std::max(total.max_unreserved_bytes, vote.max_unreserved_bytes);
+  total.needs_reservation = total.needs_reservation || vote.needs_reservation;
   total.needs_backup = total.needs_backup || vote.needs_backup;
   total.needs_transfer = total.needs_transfer || vote.needs_transfer ||
                          total.data.size() + vote.data.size() > kMaxInlineBytes;

@@ -16,11 +16,12 @@ class FenceCluster : public SimulatedMeshCluster {
   static constexpr JobId kJobId = 7;
   static constexpr size_t kBackupLimitBytes = size_t{1} << 30;
 
+  // lone_node has a machine to itself, so its limit includes the others' overflow.
   FenceCluster(const Options& options, uint32_t ranks_per_node, uint64_t store_limit_bytes = 0,
                wire::FenceData fence_data = wire::FenceData::Collect,
                wire::FailurePolicy failure_policy = wire::FailurePolicy::Auto,
                std::optional<size_t> backup_limit_bytes = kBackupLimitBytes,
-               size_t overflow_bytes = 0)
+               size_t overflow_bytes = 0, std::optional<NodeIndex> lone_node = std::nullopt)
       : SimulatedMeshCluster(options),
         backup_(get_scheduler(), backup_limit_bytes.value_or(0)),
         ranks_per_node_(ranks_per_node),
@@ -39,7 +40,10 @@ class FenceCluster : public SimulatedMeshCluster {
     }
     root_job_ = root_jobs_.add_job(spec);
     for (NodeIndex node = 0; node < options.node_count; ++node) {
-      nodes_.emplace_back(get_mesh(node), backup_, overflow_bytes).jobs.add_job(spec);
+      const bool is_lone_node = node == lone_node;
+      spec.store_limit_bytes = store_limit_bytes + (is_lone_node ? overflow_bytes : 0);
+      nodes_.emplace_back(get_mesh(node), backup_, is_lone_node ? 0 : overflow_bytes)
+          .jobs.add_job(spec);
     }
     root_tree_.reporter.get_dispatcher().add_handler<wire::AbortJobT>(
         [this](NodeIndex, const wire::AbortJobT& request) {

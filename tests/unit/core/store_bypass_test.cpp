@@ -88,6 +88,19 @@ TEST_F(StoreBypassTest, DefaultFenceMustFitIfAReaderCannotBypass) {
   }
 }
 
+TEST_F(StoreBypassTest, NodeAloneOnItsMachineDoesNotFailTheDefaultFence) {
+  select_auto_mode(wire::FailurePolicy::Continue);
+  overflow_bytes_ = 200 * kNodeBytes;
+  lone_node_ = 7;
+  // With the second limit, the lone node reserves the table.
+  for (const size_t limit_bytes : {kLimitBytes, 40 * kNodeBytes}) {
+    run_wireup(1, limit_bytes);
+    for (const Rank owner : all_ranks_.to_vector()) start_read(7, owner);
+    EXPECT_EQ(collect_success_count(1s), kNodeCount);
+    expect_reads(IndexSet({8, 10}), all_ranks_);
+  }
+}
+
 TEST_F(StoreBypassTest, BufferHoldsItsCapacityOrOneRank) {
   constexpr size_t kSize = BypassBuffer::kCapacityBytes / 3;
   start_cluster(1, 0, 2);

@@ -21,7 +21,7 @@ class StreamTest : public testing::Test {
         FenceCluster::Options{
             .node_count = node_count, .radix = 8, .nodes_per_machine = nodes_per_machine_},
         ranks_per_node, store_limit_bytes, fence_data_, failure_policy_, backup_limit_bytes_,
-        overflow_bytes_);
+        overflow_bytes_, lone_node_);
     all_ranks_ = cluster_->get_all_ranks();
   }
 
@@ -146,6 +146,7 @@ class StreamTest : public testing::Test {
   wire::FailurePolicy failure_policy_ = wire::FailurePolicy::Auto;
   std::optional<size_t> backup_limit_bytes_ = FenceCluster::kBackupLimitBytes;
   size_t overflow_bytes_ = 0;
+  std::optional<NodeIndex> lone_node_;
   IndexSet all_ranks_;
   uint32_t put_count_ = 0;
   uint32_t miss_count_ = 0;

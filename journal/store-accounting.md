@@ -33,6 +33,8 @@ blocks, which is correct. It did show that the holders of a stream pulled an ove
 ## What remains
 
 A fence that fails for another reason, such as a death, may have moved more than the headroom holds. The rest stays charged; the survivors' next fence needs most of it.
+That stays a known issue with a test. Its memory can be neither freed nor reused (see the options), so to stop charging it would lift the bound on a node's memory.
+The refusal is reported, and no confirmed value depends on it.
 
 With `--fence-data stream` and a table that does not fit, there is no reservation. If some node then has no room for its copies, the other nodes' copies stay charged
 as far as they exceed the headroom. So do blocks that a concurrent fence or put makes a node refuse after the margin of one half was met.

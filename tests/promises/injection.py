@@ -65,9 +65,9 @@ def freeze_daemons(scenario: Scenario, nodes: Sequence[int]) -> Fault:
     return fault
 
 
-def pause_daemons(scenario: Scenario, nodes: Sequence[int]) -> None:
+def pause_daemons(scenario: Scenario, nodes: Sequence[int], duration_s: float = PAUSE_S) -> None:
     fault = freeze_daemons(scenario, nodes)
-    sleep_until(fault.start_time + PAUSE_S)
+    sleep_until(fault.start_time + duration_s)
     resume_processes([scenario.daemons[node] for node in nodes], fault)
 
 

@@ -2,6 +2,7 @@
 
 import enum
 import fcntl
+import functools
 import struct
 from collections import defaultdict
 from collections.abc import Iterator
@@ -63,6 +64,11 @@ class RankHistory:
     is_running: bool = False
 
 
+@functools.lru_cache(maxsize=1024)  # Most ranks record the same sets.
+def decode_ranges(data: bytes) -> str:
+    return format_ranges(RANGE.iter_unpack(data))
+
+
 def iterate_records(data: bytes) -> Iterator[tuple[Record, int]]:
     """Yields each record with its end offset, up to a truncated or zeroed one."""
     offset = 0
@@ -73,7 +79,7 @@ def iterate_records(data: bytes) -> Iterator[tuple[Record, int]]:
         offset = ranges_offset + range_count * RANGE.size
         if event == 0 or offset > len(data):
             break
-        ranks = format_ranges(RANGE.iter_unpack(data[ranges_offset:offset])) if range_count else ""
+        ranks = decode_ranges(data[ranges_offset:offset])
         yield Record(event, time_us / 1e6, status, flags, peer, sequence, value, ranks), offset
 
 

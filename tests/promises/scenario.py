@@ -315,6 +315,9 @@ class Scenario:
             time.sleep(0.05)
         return last_times
 
+    def find_violations(self, evidence: Evidence) -> dict[str, list[str]]:
+        return find_violations(evidence)
+
     def finish_job(self, dead_ranks: Iterable[int] = (), is_root_lost: bool = False) -> Evidence:
         """Stops the load, checks its records, and asserts that exactly `dead_ranks` died."""
         last_times = self.wait_for_termination(self.ranks if is_root_lost else dead_ranks)
@@ -337,7 +340,7 @@ class Scenario:
             )
             for rank, record_time in evidence.unfinished_ranks.items():
                 evidence.unfinished_ranks[rank] = max(record_time, last_times.get(rank, 0))
-            violations = find_violations(evidence)
+            violations = self.find_violations(evidence)
             print(
                 f"records: {self.directory}",
                 format_result(evidence, violations),

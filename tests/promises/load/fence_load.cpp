@@ -1,5 +1,10 @@
 #include "fence_load.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <numeric>
+#include <system_error>
 #include <thread>
 
 namespace promises {
@@ -9,6 +14,7 @@ constexpr uint32_t kKeyCount = 4;
 constexpr uint32_t kGetsPerFence = 6;
 constexpr uint32_t kMaxLargeWriterCount = 64;
 constexpr uint32_t kMaxSubsetBlockCount = 32;
+constexpr uint32_t kTableReaderPeriod = 64;
 constexpr const char* kWireupKey = "wireup";
 constexpr auto kHoldPollInterval = std::chrono::milliseconds(10);
 
@@ -49,7 +55,27 @@ void FenceLoad::run_wireup() {
   for (bool has_succeeded = false; !has_succeeded; ++round_) {
     put_values(false);
     has_succeeded = run_fence(survivors_, kWireup);
-    if (has_succeeded) verify_values(survivors_, false);
+    if (!has_succeeded) continue;
+    if (options_.wireup_read_count != 0) read_wireup_table();
+    verify_values(survivors_, false);
+  }
+}
+
+// Records only the failed gets and the last one, because the checker is too slow for millions.
+void FenceLoad::read_wireup_table() {
+  const auto path = options_.directory / "read-gate";
+  const int gate = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (gate < 0 || flock(gate, LOCK_SH) != 0) {
+    throw std::system_error(errno, std::generic_category(), path.string());
+  }
+  std::vector<banyan_rank_t> owners(job_.rank_count);
+  std::iota(owners.begin(), owners.end(), 0);
+  const uint32_t read_count = job_.rank % kTableReaderPeriod == 0
+                                  ? job_.rank_count
+                                  : std::min(options_.wireup_read_count, job_.rank_count);
+  for (uint32_t index = 0; index < read_count; ++index) {
+    std::swap(owners[index], owners[index + random_.draw_uniform(job_.rank_count - index)]);
+    verify_wireup_value(owners[index], /*records_success=*/index + 1 == read_count);
   }
 }
 
@@ -206,7 +232,7 @@ void FenceLoad::verify_values(const RankSet& participants, bool is_large) {
     const uint32_t age = ((owner + round_) % options_.put_period) +
                          (random_.draw_zipf(kKeyCount) * options_.put_period);
     if (age <= round_) verify_value(owner, round_ - age, false);
-    if (options_.wireup_value_size != 0) verify_wireup_value(owner);
+    if (options_.wireup_value_size != 0) verify_wireup_value(owner, /*records_success=*/true);
     const banyan_rank_t writer = owner - (owner % large_writer_stride_);
     if (is_large && contains_rank(participants, writer)) verify_value(writer, round_, true);
   }
@@ -235,13 +261,14 @@ void FenceLoad::verify_value(banyan_rank_t owner, uint32_t round, bool is_large)
   recorder_.record_result(record, status);
 }
 
-void FenceLoad::verify_wireup_value(banyan_rank_t owner) {
+void FenceLoad::verify_wireup_value(banyan_rank_t owner, bool records_success) {
   const void* data = nullptr;
   size_t size = 0;
   const auto status = banyan_get(owner, kWireupKey, &data, &size);
   const bool is_corrupt =
       status == BANYAN_OK &&
       make_wireup_value(owner) != std::string_view(static_cast<const char*>(data), size);
+  if (status == BANYAN_OK && !is_corrupt && !records_success) return;
   recorder_.record_result(
       {.event = Event::kGet, .flags = select_flag(is_corrupt, kCorrupt), .peer = owner}, status);
 }

@@ -24,6 +24,7 @@ class FenceLoad {
   enum class Command : uint8_t { kContinue, kLargeFence, kStop };
 
   void run_wireup();
+  void read_wireup_table();
   void run_subset_round();
   void run_full_round();
   bool run_fence(const RankSet& participants, uint16_t flags);
@@ -38,7 +39,7 @@ class FenceLoad {
   void put_values(bool is_large);
   void verify_values(const RankSet& participants, bool is_large);
   void verify_value(banyan_rank_t owner, uint32_t round, bool is_large);
-  void verify_wireup_value(banyan_rank_t owner);
+  void verify_wireup_value(banyan_rank_t owner, bool records_success);
   [[nodiscard]] std::string make_wireup_value(banyan_rank_t owner) const;
   [[nodiscard]] std::string make_key(uint32_t round, bool is_large) const;
   [[nodiscard]] std::string make_value(banyan_rank_t owner, uint64_t round, bool is_large) const;

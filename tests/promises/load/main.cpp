@@ -45,6 +45,9 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--wireup-value-size", options.wireup_value_size,
                  "Bytes that every rank puts in the first fence, which repeats until it succeeds");
   app.add_option("--wireup-time-s", options.wireup_time_s, "Earliest Unix time of that fence");
+  app.add_option("--wireup-read-count", options.wireup_read_count,
+                 "Values, of dead ranks too, that every rank reads after that fence, once it has a "
+                 "shared lock on DIRECTORY/read-gate; one rank in 64 reads all");
   app.add_option("--message-interval-ms", options.message_interval_ms, "Mean delay before a burst");
   app.add_option("--max-message-size", options.max_message_size, "Maximum bytes of a message");
   app.add_option("--peer-count", options.peer_count, "Destinations per rank");

@@ -27,6 +27,7 @@ struct Options {
   uint32_t large_size = 4 << 20;
   uint32_t wireup_value_size = 0;
   uint64_t wireup_time_s = 0;
+  uint32_t wireup_read_count = 0;
   uint32_t message_interval_ms = 400;
   uint32_t max_message_size = 200'000;
   uint32_t peer_count = 12;

@@ -36,6 +36,8 @@ SCENARIOS = {
     "failing_spawn": mpi_scenarios.run_failing_spawn,
     "connections": mpi_scenarios.run_connections,
     "queue": queue_scenarios.run_queue,
+    "interrupted_joins": queue_scenarios.run_interrupted_joins,
+    "interrupted_resumes": queue_scenarios.run_interrupted_resumes,
     "index_limit": queue_scenarios.run_index_limit,
 }
 DYNAMIC_LIBRARIES = ("openmpi", "openmpi4", "openmpi5", "mpich5", "intel")
@@ -80,7 +82,7 @@ def list_cases(generator: random.Random):
     failing_spawn_cycle = itertools.cycle(failing_spawns)
     while True:
         yield from ("queue", "fences:auto", "fences:auto", "fences:system", "fences:pmi1")
-        yield from 2 * ["concurrent_spawns"]
+        yield from (*2 * ["concurrent_spawns"], "interrupted_joins", "interrupted_resumes")
         for library in DYNAMIC_LIBRARIES:
             yield from (f"spawns:{library}", f"connections:{library}")
         yield from itertools.islice(failing_spawn_cycle, 20)

@@ -213,6 +213,7 @@ int main(int count, char** arguments) {
     record_event("enter %d %d", step.index, put_status);
     const int status = enter_fence(&step);
     record_event("leave %d %d", step.index, status);
+    if (status != 0) usleep(1000 * atoi(get_variable("FAILURE_BACKOFF_MS")));
     for (int get_index = 0; status == 0 && get_index < kGetCount; ++get_index) {
       const int member = rand_r(&seed) % step.member_count;
       verify_value(&step, step.jobs[member], step.ranks[member]);

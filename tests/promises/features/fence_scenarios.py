@@ -2,6 +2,7 @@
 
 import collections
 import math
+import os
 import time
 from pathlib import Path
 
@@ -210,7 +211,9 @@ def run_fence_jobs(run: Run, client: str, node_count: int) -> None:
     run.check_no_rank_remains()
 
 
-def run_fences(run: Run, client: str, node_count: str = "9") -> None:
+def run_fences(run: Run, client: str, node_count: str = "9", backoff_ms: str = "") -> None:
+    """A rank sleeps for backoff_ms after a failed fence. With 0, a large run saturates 11 CPUs."""
+    os.environ["FAILURE_BACKOFF_MS"] = backoff_ms or ("0" if int(node_count) < 100 else "900")
     radix = run.generator.choice([2, 16]) if int(node_count) < 100 else 16
     run.start_tree(int(node_count), "--ppn", 3 * RANKS_PER_NODE, "--radix", radix)
     run_fence_jobs(run, client, int(node_count))

@@ -186,6 +186,70 @@ def list_daemons_since(previous_pids: set[int]) -> list[int]:
     return pids
 
 
+def run_interrupted_joins(run: Run) -> None:
+    """Each join meets a fault within its first 80 ms. Every daemon must become a node or exit."""
+    run.start_tree(*TREE_OPTIONS[1:])
+    for _ in range(10):
+        root_pid = run.get_status()["root_pid"]
+        old_daemons = run.list_daemon_pids()
+        previous_pids = set(psutil.pids())
+        processes = [
+            run.start_command("nodes add", "--local-nodes", 2)
+            for _ in range(run.generator.randint(1, 2))
+        ]
+        time.sleep(run.generator.uniform(0, 0.08))
+        new_daemons = list_daemons_since(previous_pids)
+        targets = {
+            "root": [root_pid],
+            "node": old_daemons,
+            "joiner": new_daemons,
+            "command": [processes[0].pid],
+        }
+        target = run.generator.choice([name for name, pids in targets.items() if pids])
+        action = run.generator.choice(["kill", "kill", "kill", "pause"])
+        run.send_fault(f"{action}_{target}", run.generator.choice(targets[target]))
+        for process in processes:
+            may_fail = action == "kill" and target in ("joiner", "command")
+            exit_status = wait_for_exit(process)
+            detail = f"{action} {target}: status {exit_status}: {read_stderr(process)}"
+            run.check_promise(
+                "join.completes", exit_status == 0 or (may_fail and exit_status is not None), detail
+            )
+
+        def has_only_live_daemons() -> bool:
+            status = run.get_status()
+            daemon_count = len(list_daemons_since(set()))
+            return not status["joining_nodes"] and daemon_count == len(status["live_nodes"])
+
+        run.check_promise(
+            "join.no_stray_daemon", wait_until(has_only_live_daemons), f"{action} {target}"
+        )
+    run.check_promise(
+        "join.nodes_take_jobs", set(run.list_daemon_pids()) == set(list_daemons_since(set())), ""
+    )
+
+
+def run_interrupted_resumes(run: Run) -> None:
+    """After a power loss, resumes are cut off by further ones, and then two race."""
+    run.start_tree(*TREE_OPTIONS[1:])
+    job_ids = {f"job{index}": submit_job(run, f"job{index}") for index in range(24)}
+    for _ in range(6):
+        cut_power()
+        run.start_command("start", "--resume", *TREE_OPTIONS)
+        time.sleep(0.3 * run.generator.random() ** 2)
+    cut_power()
+    processes = [run.start_command("start", "--resume", *TREE_OPTIONS) for _ in range(2)]
+    success_count = [wait_for_exit(process) for process in processes].count(0)
+    run.check_promise("queue.resumes", success_count == 1, list(map(read_stderr, processes)))
+    process = run.start_command("wait", *job_ids.values())
+    run.check_promise(
+        "queue.confirmed_job_succeeds", wait_for_exit(process, 60) == 0, read_stderr(process)
+    )
+    check_attempts(run, job_ids, {})
+    check_mpi_records(run)
+    run.check_no_rank_remains()
+
+
 def run_index_limit(run: Run, batch_text: str = "256") -> None:
     """Uses all but 16 node indexes, runs fences with faults, and then reaches the limit."""
     batch_size = int(batch_text)

@@ -117,3 +117,7 @@ With 5% of the daemons paused, 20 reads took 0.4 to 1.1 s instead of 0.4 s.
 The model's profile has the ranks' sleep and wake-up at 15 us, encryption, copies and TCP at 7, the first touch at 2, and about 10 in daemon code of which no function
 has 0.5 us. That last part is cold caches, once per wake-up of a daemon, so only larger rounds reduce it. Only a reader that names its ranks ahead
 (`banyan_prefetch`) avoids the sleep.
+
+A later profile of 150 scattered reads at 128 x 64 found no small gain either. The daemons have 57% of the samples: AES-GCM 5.7, copies 6.6, first touches 3.0, `malloc` and `free` 2.1, and the rest is spread.
+Nor has the goal of 40 MB one. By calculation a gateway of eight nodes holds 17 MB of copies, and locally 9.4 MB of a daemon's resident size is the executable, which all daemons of a machine share.
+Smaller groups would halve the copies, but double the links between machines and to the backup.

@@ -42,3 +42,4 @@ An earlier entry rejected private copies because they need the same memory, and 
 holds, and ranks of a node no longer share such values. But that memory is the program's own, and PMI-1 and PMIx need none.
 
 A get that fits the store does what it did, except that its request carries the key.
+`sparse` at 96 x 64 took 13.9 to 15.1 CPU seconds, against 14.1 to 14.5 before, in three alternating launches on a loaded machine.

@@ -42,7 +42,7 @@ It now starts when 99% of the needed daemons have called back. Simulated with 48
 | Before | 3,629 to 3,804 | 2,923 to 2,995 | 97 to 108 |
 | After | 3,330 to 3,504 | 2,613 to 2,965 | 125 to 132 |
 
-The commit follows the last callback that it needs by 33 to 45 ms. The 0.5 to 0.7 s beyond the slowest kept delay are that host's place in the spawn schedule, as in a healthy launch.
+The commit follows the last callback that it needs by 33 to 45 ms. The 0.5 to 0.7 s beyond the slowest kept delay are that host's position in the spawn schedule, as in a healthy launch.
 
 ## Hosts with several nodes
 

@@ -70,7 +70,40 @@ and 64 gateways with 8 contributions of 130 KB each. That is 66.6 MB of values, 
 otherwise repeats a segment. The kernel's first window of 64 KiB allowed none, and also cut the first segments to 32 KiB. Plain TCP, with 8 MB per link, hardly pays for either.
 `net.core.rmem_max` caps the buffer; at the 208 KiB of older kernels the window is still three times the default.
 
+Receipts also went out every 50 ms during a burst. They now wait for the link's last upload to the fence, or 1 s. That was seen in single flows, and not measured by itself.
+
 Wrong guess: that the format wastes bytes. A value of 2,048 bytes takes 2,072 with its header and a short key, and frames and TLS add 0.4%.
+
+## Paused daemons
+
+15,872 x 16 with bad hosts and pauses took 19.4 s on 250 VMs, and I suspected that a paused gateway or parent holds up the uploads. With default limits it does not:
+
+| Launch | Without pauses | With pauses of 3 s |
+|---|---|---|
+| Simulated with costs: 16,000 nodes, 33 per machine, links slowed to an upload of 5 s. From the first rank to the fence's return, with 0.5% paused and a child of the root | 5.64 s | 5.66 and 5.88 s |
+| 1,024 local nodes in groups of 16, bad hosts, 2.5% paused. From the last entry to the fence's end | | 0.18 s |
+| The same with `--store-limit 40M` | 2.8 and 3.0 s | **2.8 and 3.0 s** |
+
+In the last row a gateway's copies exceeded what a refused fence may leave behind, so it pulled nothing before the last entry, not even its own group's contributions. It now pulls those, which are a sixteenth
+(`PausedGatewayDelaysOnlyTheUploadsOfItsGroup`: 252 of 256 contributions are stored during the pause, instead of 63).
+
+By calculation the launch of 19.4 s was not in that state. Against the 6.6 s of 16,000 x 8, I estimate 3 s for the bad hosts, 2 s for pauses that its upload of 2.5 s cannot hide, and 5 s for twice the ranks.
+**About 3 s remain unexplained.**
+
+## Work that grows with the job
+
+The fence's code for 64 ranks per node and 33 nodes per machine, in one process with small values. CPU time per node, on a loaded machine:
+
+| Step | 2,000 nodes | 16,000 nodes |
+|---|---|---|
+| Adding the job, mostly the stream's layout | 0.21 ms | 1.58 ms |
+| The transfer | 0.47 ms | 1.04 ms |
+| The release, with the stale bits | 0.10 ms | 0.26 ms |
+| A miss | 8 us | 22 us |
+
+With 33 nodes on four cores the first costs 13 ms and the release 2 ms, so neither was changed. A miss takes a further hop at the larger size, and its profile has no loop over nodes or gateways.
+`block_ranges` reach the root, 32 bytes per node, while the backup receives. They go down only if the table may fit the stores, and were left.
+The links of all routes open when the job is added, except that of a spare whose gateway has a higher index. That costs one handshake between machines that are already in contact.
 
 ## Deleted
 

@@ -50,6 +50,11 @@ Three things were wrong at first:
 On one machine a first contact costs nothing, so the gain needs VMs ([where-time-goes.md](where-time-goes.md)). With 100 hosts behind a mock ssh on 3 loaded CPUs, the vote took
 62 to 86 ms instead of 91 to 159, and the ranks had started no earlier.
 
+## Not kept: writing before handling
+
+A daemon queues the table, the spec and `StartJob` for its children first, but its event loop writes them only after it has handled them. At 16,000 nodes that is at least 1.6 ms for the spec at each of up to 14 levels.
+A flush after each send showed no gain with 63 hosts on three loaded CPUs: the vote took a median of 40 instead of 52 ms with 16 ranks per node, and 39 instead of 28 ms with one.
+
 ## What remains
 
 - The commit takes 0.3 s more than the spawns, probably one first contact per level.

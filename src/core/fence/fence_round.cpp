@@ -75,17 +75,20 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
   vote.block_ranges = store.get_block_ranges(own_slices_);
   if (vote.needs_transfer) {
     // Any node that has yet to enter can make the fence exceed the limit.
-    const auto is_space_likely = [&] {
-      const size_t copy_bytes =
-          services_.streams.count_copies(services_.job, nodes_) * vote.table_size.new_bytes();
+    const auto is_space_likely = [&](size_t copy_count) {
+      const size_t copy_bytes = copy_count * vote.table_size.new_bytes();
       return (estimate_unallocated_bytes() < store.get_free_bytes() ||
               byte_count * nodes_.size() < vote.max_unreserved_bytes) &&
              copy_bytes < store.get_free_bytes() && store.can_discard_bytes(copy_bytes);
     };
     if (is_stream_likely && vote.needs_backup) start_uploads(nodes_);
     // The holders of a stream pull whatever this node contributes.
-    if (!is_job_preparing && (!is_stream_likely || is_space_likely())) {
+    if (!is_job_preparing && (!is_stream_likely || is_space_likely(services_.streams.count_copies(
+                                                       services_.job, nodes_)))) {
       start_transfer(is_stream_likely ? nodes_ : IndexSet());
+    } else if (!is_job_preparing && uploaded_owners_.size() > 1 &&
+               is_space_likely(uploaded_owners_.size())) {
+      pull_copies(uploaded_owners_);  // the uploads need not wait for the last node
     }
     if (!is_stream_likely) {
       preallocator_.start_allocation(store.reserve_speculative_bytes(estimate_unallocated_bytes()));
@@ -133,7 +136,12 @@ void FenceRound::start_transfer(const IndexSet& streamed_owners) {
   services_.store.expect_bytes(expected_bytes);
   preallocator_.start_allocation(services_.store.reserve_speculative_bytes(expected_bytes),
                                  kPreallocationDelay);
-  services_.streams.pull_copies(services_.job, id_, nodes_, streamed_owners);
+  pull_copies(streamed_owners);
+}
+
+void FenceRound::pull_copies(const IndexSet& owners) {
+  services_.streams.pull_copies(services_.job, id_, nodes_, owners - pulled_owners_);
+  pulled_owners_ |= owners;
 }
 
 size_t FenceRound::estimate_unallocated_bytes() const {

@@ -64,6 +64,8 @@ class FenceRound {
   IndexSet get_own_versions() const;
   // streamed_owners includes every owner of a stream, and is empty if the fence cannot stream.
   void start_transfer(const IndexSet& streamed_owners);
+  // Skips those that it has requested before.
+  void pull_copies(const IndexSet& owners);
   // The blocks that have not begun to arrive, up to the store's limit. Assumes that every node
   // contributes as much as this one.
   size_t estimate_unallocated_bytes() const;
@@ -78,6 +80,7 @@ class FenceRound {
   std::vector<wire::BlockSlice> inline_slices_;
   IndexSet uploaded_owners_;  // whose contributions this node uploads
   IndexSet started_owners_;   // whose uploads have started
+  IndexSet pulled_owners_;
   FenceFaults faults_;
   Duration min_backup_timeout_{};  // zero if no collection may race with the uploads
   bool has_entered_ = false;

@@ -43,6 +43,34 @@ TEST_F(DefaultFenceTest, GatewaysUploadForTheirGroups) {
   expect_reads(all_ranks_, owners);
 }
 
+// The table has 18 MB, and a gateway's copies 4.5 MB, which exceed the headroom.
+TEST_F(DefaultFenceTest, PausedGatewayDelaysOnlyTheUploadsOfItsGroup) {
+  constexpr size_t kLimitBytes = size_t{12} << 20;
+  nodes_per_machine_ = 4;
+  for (const size_t overflow_bytes : {3 * kLimitBytes, size_t{0}}) {
+    overflow_bytes_ = overflow_bytes;
+    fence_data_ = overflow_bytes == 0 ? wire::FenceData::Stream : wire::FenceData::Auto;
+    start_cluster(1, kLimitBytes, 4 * kNodeCount);
+    put_all_values();
+    const Rank late_rank = find_gateway(0);
+    uint32_t success_count = 0;
+    const auto enter_fence = [&](Rank rank) {
+      cluster_->enter_fence(rank, all_ranks_, [&](Status status, const IndexSet&) {
+        success_count += status == Status::kOk ? 1 : 0;
+      });
+    };
+    cluster_->pause_node(late_rank, 3s);
+    for (const Rank rank : all_ranks_.to_vector()) {
+      if (rank != late_rank) enter_fence(rank);
+    }
+    cluster_->run_for(3s);
+    EXPECT_EQ(count_stored_bytes() / kNodeBytes, all_ranks_.size() - nodes_per_machine_);
+    enter_fence(late_rank);
+    cluster_->run_for(100ms);
+    EXPECT_EQ(success_count, all_ranks_.size());
+  }
+}
+
 TEST_F(DefaultFenceTest, CollectsWithoutABackupOrIfThatLacksTheMemory) {
   for (const auto limit_bytes : {std::optional<size_t>(), std::optional(10 * kNodeBytes)}) {
     backup_limit_bytes_ = limit_bytes;

@@ -78,8 +78,7 @@ def run_slurm_cluster(banyan, network, directory):
     cluster.node_daemons = dict(zip(NODES, daemons[1:], strict=True))
     yield cluster
     wait_until(lambda: not cluster.run_query("squeue"), "all Slurm jobs have ended")
-    daemons[0].process.kill()  # slurmctld would take up to 3 s to save its state.
-    for daemon in daemons[1:]:
+    for daemon in daemons:
         daemon.process.terminate()
     for daemon in daemons:
         daemon.wait_for_exit()

@@ -21,8 +21,8 @@ struct ClientState {
   bool accepts_queue = false;  // it can store a QueueContent, and has not been sent one
   uint32_t pending_log_receipt_count = 0;
   uint64_t abort_count = 0;
-  bool is_waiting = false;    // its requests are committed
-  bool is_dismissed = false;  // it has been told to poll
+  bool is_waiting = false;  // its requests are committed
+  bool is_evicted = false;  // it has been told to poll
   uint32_t unanswered_heartbeat_count = 0;
   uint64_t sent_output_count = 0;
   uint64_t consumed_output_count = 0;

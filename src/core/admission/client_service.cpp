@@ -219,11 +219,11 @@ void ClientService::confirm_requests(LinkId link, const wire::CommitRequestT& re
                                                           .has_unstored_jobs = !is_stored,
                                                           .last_order = last_order}));
     ClientState& client = links_.get_client(link);
-    // A dismissal before its first job would cancel the submission's reservation.
+    // An eviction before its first job would cancel the submission's reservation.
     const auto* submission = queue_.get_ledger().find_submission(client.submission_id);
     client.is_waiting =
         !request.has_more && (submission == nullptr || !submission->job_ids.empty());
-    dismissal_timer_.start_unless_pending({}, [this] { dismiss_surplus_clients(); });
+    eviction_timer_.start_unless_pending({}, [this] { evict_surplus_clients(); });
   };
   // The last answer covers a detached submission's earlier jobs too.
   const bool needs_store = sessions_.has_detached_session(links_.get_client(link).submission_id) &&
@@ -257,7 +257,7 @@ void ClientService::release_queue() {
 
 void ClientService::on_frame(LinkId link, const Frame& frame) {
   ClientState& client = links_.get_clients()[link];
-  if (client.is_dismissed) return;
+  if (client.is_evicted) return;
   if (std::exchange(client.unanswered_heartbeat_count, 0) > 1) {
     sessions_.erase_absence(client.submission_id);
   }
@@ -296,7 +296,7 @@ void ClientService::send_heartbeats() {
   const Frame heartbeat = make_frame(wire::RootHeartbeatT{});
   for (auto entry = links_.get_clients().begin(); entry != links_.get_clients().end();) {
     auto& [link, client] = *entry++;
-    if (client.is_dismissed && client.unanswered_heartbeat_count != 0) {
+    if (client.is_evicted && client.unanswered_heartbeat_count != 0) {
       close_link(LinkId{link}, "it was told to poll");
     } else if (client.unanswered_heartbeat_count < kMaxUnansweredHeartbeatCount) {
       ++client.unanswered_heartbeat_count;
@@ -314,18 +314,18 @@ void ClientService::route_job_frame(SubmissionId submission_id, JobId job_id, co
   stopper_.stop_tree_if_idle();
 }
 
-void ClientService::dismiss_surplus_clients() {
+void ClientService::evict_surplus_clients() {
   if (links_.get_clients().size() <= ports_.max_link_count || stopper_.is_drained()) return;
   size_t link_count = 0;
   std::set<std::pair<uint64_t, LinkId>, std::greater<>> candidates;
   for (const auto& [link, client] : links_.get_clients()) {
-    if (client.is_waiting && !client.is_dismissed) ++link_count;
+    if (client.is_waiting && !client.is_evicted) ++link_count;
     if (const auto order = sessions_.find_waiting_order(client)) candidates.emplace(*order, link);
   }
   for (const auto& [order, link] : candidates) {
     if (link_count-- <= ports_.max_link_count) return;
     ClientState& client = links_.get_client(link);
-    client.is_dismissed = true;
+    client.is_evicted = true;
     client.unanswered_heartbeat_count = 0;
     sessions_.unlink_session(client,
                              client_timing::kSearchTimeout / client_timing::kHeartbeatInterval,

@@ -70,7 +70,7 @@ class ClientService : private LinkHandler {
   void confirm_requests(LinkId link, const wire::CommitRequestT& request);
   void send_heartbeats();
   void close_link(LinkId link, const std::string& detail);
-  void dismiss_surplus_clients();
+  void evict_surplus_clients();
 
   Transport& transport_;
   Root& root_;
@@ -85,7 +85,7 @@ class ClientService : private LinkHandler {
   JobQueries queries_{queue_, links_, stopper_};
   Dispatcher<LinkId> requests_;
   Timer heartbeat_timer_{root_.control_tree.mesh.get_scheduler()};
-  Timer dismissal_timer_{root_.control_tree.mesh.get_scheduler()};
+  Timer eviction_timer_{root_.control_tree.mesh.get_scheduler()};
   // While it is pending, a ClientHello without a version gets no answer.
   Timer refusal_timer_{root_.control_tree.mesh.get_scheduler()};
 };

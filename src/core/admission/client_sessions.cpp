@@ -203,7 +203,7 @@ void ClientSessions::check_sessions() {
 
 // nullopt if the client needs its link. The higher the order, the longer it will wait.
 std::optional<uint64_t> ClientSessions::find_waiting_order(const ClientState& client) const {
-  if (!client.is_waiting || client.is_dismissed) return std::nullopt;
+  if (!client.is_waiting || client.is_evicted) return std::nullopt;
   if (client.submission_id == 0 || sessions_.at(client.submission_id).is_detached) {
     return UINT64_MAX;
   }

@@ -211,7 +211,7 @@ void JobQueue::start_recording() {
 }
 
 void JobQueue::start_admission() {
-  settle_loaded_jobs();
+  resolve_loaded_jobs();
   context_.is_admitting = true;
   signals_.load_suspensions();
   context_.child_admission->start_admission();
@@ -223,7 +223,7 @@ void JobQueue::start_admission() {
   admission_.admit_jobs();
 }
 
-void JobQueue::settle_loaded_jobs() {
+void JobQueue::resolve_loaded_jobs() {
   for (const JobId job_id : context_.jobs.get_unfinished_jobs()) {
     if (QueuedJob* job = context_.jobs.find_job(job_id);
         job != nullptr && job->entry.is_interrupted) {

@@ -93,7 +93,7 @@ class JobQueue {
   void attach_root(Root& root, std::vector<uint32_t> slot_counts);
   ChildAdmission::Ports make_child_ports();
   // Ends the attempts that an earlier tree has left, and the jobs whose dependencies have failed.
-  void settle_loaded_jobs();
+  void resolve_loaded_jobs();
   QueuedJob& track_job(wire::JobEntryT& entry, Duration age);
   void attach_step(QueuedJob& job);
   void add_remaining_slots(const JobMap& submitted_map);

@@ -129,11 +129,11 @@ def check_death_events(run: Run, starts: dict[Member, Event]) -> None:
         notices[get_member(event), event.fields].append(event.time)
         run.check_promise("pmix.no_false_death", event.fields in deaths, event)
     for member in starts.keys() - deaths.keys():
-        for victim, fault in deaths.items():
-            prefix = "pmix" if victim[0] == member[0] else "group"
-            times = notices[member, victim]
+        for target, fault in deaths.items():
+            prefix = "pmix" if target[0] == member[0] else "group"
+            times = notices[member, target]
             run.check_promise(
-                f"{prefix}.death_event_once", len(times) == 1, f"{member} of {victim}: {times}"
+                f"{prefix}.death_event_once", len(times) == 1, f"{member} of {target}: {times}"
             )
             if times:
                 delay_s = times[0] - fault.end_time
@@ -141,7 +141,7 @@ def check_death_events(run: Run, starts: dict[Member, Event]) -> None:
                     f"{prefix}.death_event_in_10_s",
                     delay_s,
                     DEATH_DEADLINE_S,
-                    f"{member} of {victim}",
+                    f"{member} of {target}",
                 )
 
 
@@ -179,7 +179,7 @@ def run_fence_jobs(run: Run, client: str, node_count: int) -> None:
     starts = {get_member(event): event for event in run.read_events("start")}
     # Each job keeps its last rank, whose node may host the root only if it is node 0.
     kept_daemons = {starts[job, size - 1].fields[1] for job, size in enumerate(sizes)}
-    victims = [start for start in starts.values() if start.fields[1] not in kept_daemons]
+    targets = [start for start in starts.values() if start.fields[1] not in kept_daemons]
     if not is_large:
         time.sleep(run.generator.uniform(0.2, 1))
         run.inject_fault(
@@ -187,7 +187,7 @@ def run_fence_jobs(run: Run, client: str, node_count: int) -> None:
         )
     time.sleep(run.generator.uniform(1.5, 2.5))
     for start in run.generator.sample(
-        victims, min(len(victims), 12 if is_large else run.generator.randint(1, 2))
+        targets, min(len(targets), 12 if is_large else run.generator.randint(1, 2))
     ):
         run.inject_fault(run.generator.choice(FATAL_FAULTS), start)
         time.sleep(run.generator.choice([0, 0.01, 0.1]))

@@ -82,19 +82,19 @@ def run_spawns(run: Run, library: str) -> None:
         run.check_promise(
             "child.survives_harmless_fault", job.poll() is None, f"{kind}: {read_stderr(job)}"
         )
-    victim = None
+    target = None
     if run.generator.random() < 0.6:
         time.sleep(run.generator.uniform(0, 1))
         live_ranks = list_ranks()
-        victim = run.generator.choice(
+        target = run.generator.choice(
             [event for event in run.read_events("start") if event.fields[0] in live_ranks]
         )
-        run.inject_fault(run.generator.choice(FATAL_FAULTS), victim)
+        run.inject_fault(run.generator.choice(FATAL_FAULTS), target)
     fault_time = time.monotonic()
     Path("stop").touch()
     exit_status = wait_for_exit(job)
-    detail = f"status {exit_status}, {run.faults[-1:]}, {victim}: {read_stderr(job)}"
-    if victim is None:
+    detail = f"status {exit_status}, {run.faults[-1:]}, {target}: {read_stderr(job)}"
+    if target is None:
         run.check_promise("child.survives_harmless_fault", exit_status == 0, detail)
     else:
         run.check_delay(
@@ -112,7 +112,7 @@ def run_spawns(run: Run, library: str) -> None:
             if not event.fields[1]
         }
         run.check_promise(
-            "child.spawn_error_has_cause", not failed_children or victim is not None, detail
+            "child.spawn_error_has_cause", not failed_children or target is not None, detail
         )
         for event in run.read_events("start"):
             if event.job not in failed_children:
@@ -187,15 +187,15 @@ def run_connections(run: Run, library: str) -> None:
             "connect.survives_harmless_fault", not has_ended(), [kind, *map(read_stderr, jobs)]
         )
     if library.startswith("openmpi"):
-        victim = run.generator.choice(run.read_events("start"))
-        run.inject_fault(run.generator.choice(FATAL_FAULTS), victim)
-        exit_status = wait_for_exit(jobs[victim.job == "client"])
-        run.check_promise("connect.death_is_a_failure", exit_status not in (0, None), victim)
-        if victim.job == "client":  # Between two connections, the server waits for another.
+        target = run.generator.choice(run.read_events("start"))
+        run.inject_fault(run.generator.choice(FATAL_FAULTS), target)
+        exit_status = wait_for_exit(jobs[target.job == "client"])
+        run.check_promise("connect.death_is_a_failure", exit_status not in (0, None), target)
+        if target.job == "client":  # Between two connections, the server waits for another.
             Path("stop").touch()
             jobs.append(run.start_command("run", *options, program, "client", "last_client", 0))
         for job in jobs:
-            detail = f"status {wait_for_exit(job)}, {run.faults[-1]}, {victim}: {read_stderr(job)}"
+            detail = f"status {wait_for_exit(job)}, {run.faults[-1]}, {target}: {read_stderr(job)}"
             delay_s = time.monotonic() - run.faults[-1].end_time
             run.check_delay("connect.death_ends_both_in_15_s", delay_s, JOB_END_DEADLINE_S, detail)
     else:
@@ -246,13 +246,13 @@ def run_concurrent_spawns(run: Run) -> None:
     }
     for index in range(6):
         time.sleep(run.generator.choice([0, 0.3, 1]))
-        victims = [
+        targets = [
             event
             for event in run.read_events("start")
             if event.fields[1] not in kept_daemons and not run.find_death(event)
         ]
         kinds = FATAL_FAULTS if index % 2 == 0 else HARMLESS_FAULTS
-        run.inject_fault(run.generator.choice(kinds), run.generator.choice(victims[-8:]))
+        run.inject_fault(run.generator.choice(kinds), run.generator.choice(targets[-8:]))
     time.sleep(2)
     Path("stop").touch()
     run.check_promise(

@@ -263,8 +263,8 @@ def run_index_limit(run: Run, batch_text: str = "256") -> None:
         used_count += count
         # At last the oldest nodes die, one of which hosts the root.
         is_late = used_count + 3 * batch_size > NODE_INDEX_LIMIT
-        victims = run.list_daemon_pids()[:count] if is_late else list_daemons_since(previous_pids)
-        kill_daemons(run, victims, node_count)
+        targets = run.list_daemon_pids()[:count] if is_late else list_daemons_since(previous_pids)
+        kill_daemons(run, targets, node_count)
     run_fence_jobs(run, "auto", 9)
     continue_frozen_processes(run)
     wait_until(lambda: not run.get_status()["suspect_nodes"])

@@ -1,5 +1,5 @@
 #!/bin/bash
-# X2: Intel MPI's MPI_Abort ends the job within 12 s with its code and flushes a file, also if a stream has buffered bytes for a pipe whose
+# Intel MPI's MPI_Abort ends the job within 12 s with its code and flushes a file, also if a stream has buffered bytes for a pipe whose
 # reader has exited or stalled. CONTROL=1 lets the reader read.
 . "$(dirname "$0")/../support/mpi.sh"
 cat >model.c <<'END'

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O10, X10: banyan_abort ends the job, also from a function in the output list of a print statement.
+# banyan_abort ends the job, also from a function in the output list of a print statement.
 # Its `flush (output_unit)` is recursive I/O there, and waits for ever for the unit's lock. Earlier lines must still reach a file of the wrapper.
 . "$(dirname "$0")/../support/common.sh"
 MODULE=$(ls "$PREFIX/include/banyan.f90" "$PREFIX/../bindings/fortran/banyan.f90" 2>/dev/null | head -n 1)

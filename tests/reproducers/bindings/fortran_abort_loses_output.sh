@@ -1,5 +1,5 @@
 #!/bin/bash
-# X10: banyan_abort flushes stdout in C, but not in Fortran.
+# banyan_abort flushes stdout in C, but not in Fortran.
 . "$(dirname "$0")/../support/common.sh"
 MODULE=$(ls "$PREFIX/include/banyan.f90" "$PREFIX/../bindings/fortran/banyan.f90" 2>/dev/null | head -n 1)
 [ "$CONTROL" = 1 ] && FLUSH='flush (6)'

@@ -1,5 +1,5 @@
 #!/bin/bash
-# X10: nullable pointers of banyan.h that are not optional in Fortran, and constants that are missing.
+# Nullable pointers of banyan.h that are not optional in Fortran, and constants that are missing.
 . "$(dirname "$0")/../support/common.sh"
 gfortran -c "$(ls "$PREFIX/include/banyan.f90" "$PREFIX/../bindings/fortran/banyan.f90" 2>/dev/null | head -n 1)" || exit 2
 statements=('call banyan_abort(1)' 'status = banyan_get_dead_ranks(epoch=epoch)' 'status = BANYAN_MAX_MESSAGE_SIZE')

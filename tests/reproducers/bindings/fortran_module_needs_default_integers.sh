@@ -1,5 +1,5 @@
 #!/bin/bash
-# X10, U1: users compile banyan.f90 with their model's options. Expected: it compiles with
+# Users compile banyan.f90 with their model's options. Expected: it compiles with
 # -fdefault-integer-8, as in release 0.2.0.
 . "$(dirname "$0")/../support/common.sh"
 MODULE=$(ls "$PREFIX/include/banyan.f90" "$PREFIX/../bindings/fortran/banyan.f90" 2>/dev/null | head -n 1)

@@ -1,5 +1,5 @@
 #!/bin/bash
-# X2, X5: with Intel MPI, MPI_Abort ends nothing while another thread is blocked in fgets, because libpmi's PMI_Abort
+# With Intel MPI, MPI_Abort ends nothing while another thread is blocked in fgets, because libpmi's PMI_Abort
 # locks every stream before it sends the request. CONTROL=1 starts no thread.
 . "$(dirname "$0")/../support/mpi.sh"
 cat > model.c <<'END'

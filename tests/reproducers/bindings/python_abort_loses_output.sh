@@ -1,5 +1,5 @@
 #!/bin/bash
-# X11, O10: `python3 -I` ignores PYTHONUNBUFFERED, and abort does not flush sys.stdout.
+# `python3 -I` ignores PYTHONUNBUFFERED, and abort does not flush sys.stdout.
 . "$(dirname "$0")/../support/common.sh"
 cat >rank.py <<'PYTHON'
 import os, sys

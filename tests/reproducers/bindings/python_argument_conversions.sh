@@ -1,5 +1,5 @@
 #!/bin/bash
-# X11, F15: a negative timeout polls instead of waiting, and broadcast truncates a buffer of doubles.
+# A negative timeout polls instead of waiting, and broadcast truncates a buffer of doubles.
 . "$(dirname "$0")/../support/common.sh"
 cat >rank.py <<'PYTHON'
 import os, time

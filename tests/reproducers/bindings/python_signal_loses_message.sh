@@ -1,5 +1,5 @@
 #!/bin/bash
-# B16, B18, X11: an exception from a Python signal handler discards the result of a blocked call.
+# An exception from a Python signal handler discards the result of a blocked call.
 . "$(dirname "$0")/../support/common.sh"
 cat >rank.py <<'PYTHON'
 import os, signal, time

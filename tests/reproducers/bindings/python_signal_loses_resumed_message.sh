@@ -1,5 +1,5 @@
 #!/bin/bash
-# X11, M1: after a signal handler has raised, "a repeated recv reports its result". Rank 1 receives
+# After a signal handler has raised, "a repeated recv reports its result". Rank 1 receives
 # with a SIGALRM timeout of up to 2 ms whose handler raises. Expected: it gets all 6000 messages.
 . "$(dirname "$0")/../support/common.sh"
 export PYTHONPATH=$PREFIX/lib/python3/dist-packages

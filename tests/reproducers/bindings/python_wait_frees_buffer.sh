@@ -1,5 +1,5 @@
 #!/bin/bash
-# X11, M1: while finalize flushes, a wait in another thread frees the buffer of an unfinished isend.
+# While finalize flushes, a wait in another thread frees the buffer of an unfinished isend.
 . "$(dirname "$0")/../support/common.sh"
 cat >rank.py <<'PYTHON'
 import os, threading, time

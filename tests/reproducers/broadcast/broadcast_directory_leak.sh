@@ -1,5 +1,5 @@
 #!/bin/bash
-# X8: a job that ends while a daemon writes the copies of --broadcast leaves them in /dev/shm.
+# A job that ends while a daemon writes the copies of --broadcast leaves them in /dev/shm.
 # CONTROL=1: SIGINT arrives after the ranks have started.
 . "$(dirname "$0")/../support/users.sh"; . "$(dirname "$0")/../support/common.sh"; prepare_work_directory
 echo 'char data[2000000] = {1};' | cc -shared -fPIC -x c - -o template.so || exit 2

@@ -1,5 +1,5 @@
 #!/bin/bash
-# B15, B19: without root, the crash of a set-group-ID rank is reported only when its core dump is complete. The program calls
+# Without root, the crash of a set-group-ID rank is reported only when its core dump is complete. The program calls
 # PR_SET_DUMPABLE, so the test needs no change of fs.suid_dumpable. CONTROL=1 omits the set-group-ID bit. MODE sets another file mode.
 . "$(dirname "$0")/../support/users.sh"; . "$(dirname "$0")/../support/common.sh"; prepare_work_directory
 grep -q '^[|@/]' /proc/sys/kernel/core_pattern && exit 77

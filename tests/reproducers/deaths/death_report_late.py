@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Known issue: see docs/known-issues.md.
-"""B15, B19: a node loses its network, and faults that the system tolerates delay the report beyond
+"""A node loses its network, and faults that the system tolerates delay the report beyond
 10 s.
 
 usage: death_report_late.py [root_pauses | root_losses]

@@ -1,5 +1,5 @@
 #!/bin/bash
-# B15, B19: a killed rank's death is reported only after the kernel has freed its memory. With 4 GiB, on a CPU that it
+# A killed rank's death is reported only after the kernel has freed its memory. With 4 GiB, on a CPU that it
 # shares with 30 computing ranks, that takes over 10 s. With CONTROL=1 the rank has 1 MiB.
 . "$(dirname "$0")/../support/common.sh"
 awk '/MemAvailable/ { exit $2 < 12 * 1024 * 1024 }' /proc/meminfo || exit 77  # leaves 8 GiB for concurrent tests

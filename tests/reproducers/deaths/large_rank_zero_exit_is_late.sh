@@ -1,5 +1,5 @@
 #!/bin/bash
-# B15, B19, D1: an exit with 0 before banyan_finalize is reported as a death only after the kernel has freed the rank's
+# An exit with 0 before banyan_finalize is reported as a death only after the kernel has freed the rank's
 # memory. With 6 GiB, on a CPU that it shares with 62 computing ranks, that takes over 10 s. With CONTROL=1 it exits with 1.
 . "$(dirname "$0")/../support/common.sh"
 awk '/MemAvailable/ { exit $2 < 14 * 1024 * 1024 }' /proc/meminfo || exit 77  # leaves 8 GiB for concurrent tests

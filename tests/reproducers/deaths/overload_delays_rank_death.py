@@ -15,7 +15,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 from cluster import IS_CONTROL, Cluster, get_time, run_case, send_signal
 
 NODE_COUNT = 32
-VICTIM_NODE = 0
+TARGET_NODE = 0
 # At radix 2: the ancestors of the last node, from the root down.
 BLOCKING_NODES = [16, 24, 28, 30]
 BLOCKING_PAUSE_S, BLOCKING_INTERVAL_S = 3, 2.75
@@ -29,7 +29,7 @@ def find_bug():
     cluster = Cluster(NODE_COUNT)
     cluster.start_job("--radix", 2)
     daemon_pids = {node: pid for pid, node in cluster.find_processes("daemon").items()}
-    victim_pids = cluster.find_processes("rank", [VICTIM_NODE])
+    target_pids = cluster.find_processes("rank", [TARGET_NODE])
 
     def pause_in_turn(nodes, duration_s, interval_s):
         for node in nodes:
@@ -46,13 +46,13 @@ def find_bug():
         time.sleep(OVERLOAD_LEAD_S)
     start_pauses(BLOCKING_NODES, BLOCKING_PAUSE_S, BLOCKING_INTERVAL_S)
     time.sleep(0.1)
-    send_signal(victim_pids)
+    send_signal(target_pids)
     failure_time = get_time()
     cluster.wait_for_death_events(NODE_COUNT - 1, 60)
-    observer_ranks = set(cluster.nodes) - {VICTIM_NODE, *BLOCKING_NODES, *OVERLOAD_NODES}
+    observer_ranks = set(cluster.nodes) - {TARGET_NODE, *BLOCKING_NODES, *OVERLOAD_NODES}
     delays_s = {}
     for event_time, rank, dead_ranks in cluster.read_events("dead"):
-        if VICTIM_NODE in dead_ranks:
+        if TARGET_NODE in dead_ranks:
             delays_s.setdefault(rank, event_time - failure_time)
     max_delay_s = max(delays_s.get(rank, math.inf) for rank in observer_ranks)
     print(f"ranks of unpaused nodes had the death after {max_delay_s:.1f} s; expected at most 10")

@@ -1,5 +1,5 @@
 #!/bin/bash
-# D1: rank 14 exits with 0 while its parent node pauses. Its node then crashes, and is declared dead during that pause.
+# Rank 14 exits with 0 while its parent node pauses. Its node then crashes, and is declared dead during that pause.
 # The report must not list it as dead. CONTROL=1 omits the pause.
 . "$(dirname "$0")/../support/common.sh"
 cat >rank.sh <<'END'

@@ -1,5 +1,5 @@
 #!/bin/bash
-# D6: computing ranks on an oversubscribed CPU starve the heartbeat thread of an unprivileged daemon,
+# Computing ranks on an oversubscribed CPU starve the heartbeat thread of an unprivileged daemon,
 # and the healthy node is declared dead. CONTROL=1: the same job as root.
 . "$(dirname "$0")/../support/users.sh"; . "$(dirname "$0")/../support/common.sh"; prepare_work_directory
 cc -O2 "$PROGRAMS/jobs/ranks_starve_heartbeat.c" -o compute || exit 2

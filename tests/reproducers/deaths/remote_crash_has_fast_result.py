@@ -16,7 +16,7 @@ NODE_COUNT = 7
 MAX_RESULT_DELAY_S = 3  # a silent node's lease takes 4.1 s, and a refusing node's 8.5 s
 
 
-def measure_result_delay(cluster, node, list_victims):
+def measure_result_delay(cluster, node, list_targets):
     """Runs a job on nodes 0 to `node`, and kills processes of the last."""
     script = f"touch started.{node}.$BANYAN_RANK; exec sleep 60"
     launcher = cluster.start_banyan(
@@ -26,11 +26,11 @@ def measure_result_delay(cluster, node, list_victims):
     assert wait_until(
         lambda: all(os.path.exists(f"started.{node}.{rank}") for rank in range(node + 1)), 30
     ), read_file("job.err")
-    send_signal(list_victims(cluster, node))
+    send_signal(list_targets(cluster, node))
     kill_time = get_time()
     assert launcher.wait(30) == 125, read_file("job.err")
     delay_s = get_time() - kill_time
-    print(f"{list_victims.__name__}: {delay_s:.2f} s;", read_file("job.err"), end="")
+    print(f"{list_targets.__name__}: {delay_s:.2f} s;", read_file("job.err"), end="")
     return delay_s
 
 
@@ -56,8 +56,8 @@ def find_bug():
     cluster = Cluster(NODE_COUNT)
     cluster.start_tree("--ppn", 1, "--radix", 2)
     delays_s = [
-        measure_result_delay(cluster, NODE_COUNT - 1 - index, list_victims)
-        for index, list_victims in enumerate(
+        measure_result_delay(cluster, NODE_COUNT - 1 - index, list_targets)
+        for index, list_targets in enumerate(
             (pause_daemon, list_watchdog, list_root_and_daemon, list_daemon)
         )
     ]

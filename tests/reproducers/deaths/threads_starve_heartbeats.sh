@@ -1,5 +1,5 @@
 #!/bin/bash
-# D6: an unprivileged user runs 32 ranks of 64 busy threads on one CPU. Without any fault, the nodes are declared dead.
+# An unprivileged user runs 32 ranks of 64 busy threads on one CPU. Without any fault, the nodes are declared dead.
 source "$(dirname "$0")/../support/common.sh"
 compile_program busy_threads
 cp "$BANYAN" banyan && chmod 777 . || exit 2

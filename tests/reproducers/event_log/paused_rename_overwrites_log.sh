@@ -1,5 +1,5 @@
 #!/bin/bash
-# R6, R15: gdb holds the root at the entry of each rename of a log rotation, until its successor has rotated the log.
+# gdb holds the root at the entry of each rename of a log rotation, until its successor has rotated the log.
 # The rename must then lose no event. CONTROL=1 kills the root before the rename.
 source "$(dirname "$0")/../support/common.sh"
 exec </dev/null

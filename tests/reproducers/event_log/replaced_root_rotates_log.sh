@@ -1,5 +1,5 @@
 #!/bin/bash
-# R6, R15: the root pauses for 2.5 s when the event log has just passed 4 MiB, and its successor rotates the log.
+# The root pauses for 2.5 s when the event log has just passed 4 MiB, and its successor rotates the log.
 # The replaced root must not rotate it again. CONTROL=1 pauses the root at 2 MiB.
 source "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D5: three of the four daemons of a resident tree pause repeatedly for 2.8 s, and answer
+"""Three of the four daemons of a resident tree pause repeatedly for 2.8 s, and answer
 heartbeats in between. The tree ends."""
 
 import signal

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""L8, B21: `banyan run` returns while the rank of a node that it has declared dead still runs, and
+"""`banyan run` returns while the rank of a node that it has declared dead still runs, and
 overwrites a rerun's result."""
 
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R5, R7: a stateful firewall drops the new outgoing connections of node 0. The root crashes.
+"""A stateful firewall drops the new outgoing connections of node 0. The root crashes.
 Node 0 answers pings, so no other node starts a candidate, and the tree ends."""
 
 import sys

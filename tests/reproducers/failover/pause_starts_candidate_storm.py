@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # CPUs: 4
-"""B9, D5: the inner daemons of an idle resident tree of local nodes pause once for 2.5 s. Dozens of
+"""The inner daemons of an idle resident tree of local nodes pause once for 2.5 s. Dozens of
 candidates start, and nodes die."""
 
 import itertools

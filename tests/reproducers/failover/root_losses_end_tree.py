@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R5, R7: each new root freezes as soon as it has recovered the jobs. A root is elected every 0.8
+"""Each new root freezes as soon as it has recovered the jobs. A root is elected every 0.8
 s, yet the tree ends."""
 
 import signal

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D5, D6, R5: the path between the launcher's host and node 0 is blackholed. A 1.5 s pause of the
+"""The path between the launcher's host and node 0 is blackholed. A 1.5 s pause of the
 root then ends the attached job."""
 
 import signal

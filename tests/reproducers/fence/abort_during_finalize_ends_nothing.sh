@@ -1,5 +1,5 @@
 #!/bin/bash
-# O10, F14: banyan_abort does not end the job while another thread is blocked in banyan_finalize.
+# banyan_abort does not end the job while another thread is blocked in banyan_finalize.
 . "$(dirname "$0")/../support/common.sh"
 compile_program abort_during_finalize_ends_nothing
 timeout 30 "$BANYAN" run -n 2 ./abort_during_finalize_ends_nothing

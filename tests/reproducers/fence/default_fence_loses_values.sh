@@ -1,5 +1,5 @@
 #!/bin/bash
-# B14: after a successful default fence over 64 nodes, every fourth daemon crashes. No survivor can read all keys.
+# After a successful default fence over 64 nodes, every fourth daemon crashes. No survivor can read all keys.
 source "$(dirname "$0")/../support/common.sh"
 compile_program value_reader
 timeout 60 "$BANYAN" run --local-nodes 64 --ppn 1 --on-failure continue ./value_reader >out 2>err &

@@ -1,5 +1,5 @@
 #!/bin/bash
-# B13, B14, F5: after a PMIx fence over ranks 2 and 6, a banyan_fence over ranks 1, 2, 5 and 6 succeeds without ranks 1 and 5.
+# After a PMIx fence over ranks 2 and 6, a banyan_fence over ranks 1, 2, 5 and 6 succeeds without ranks 1 and 5.
 # RANKS_PER_NODE=8 shows the daemon's crash instead. CONTROL=1 uses libbanyan for both fences.
 . "$(dirname "$0")/../support/common.sh"
 cc() { command cc "$@" $(pkg-config --cflags --libs pmix); }

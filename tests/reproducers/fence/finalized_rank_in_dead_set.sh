@@ -1,5 +1,5 @@
 #!/bin/bash
-# D1: a rank that finalized and exited with 0 enters the dead set when its node is lost later.
+# A rank that finalized and exited with 0 enters the dead set when its node is lost later.
 . "$(dirname "$0")/../support/common.sh"
 compile_program finalized_rank_in_dead_set
 timeout 60 "$BANYAN" run --local-nodes 2 --ppn 2 ./finalized_rank_in_dead_set >output 2>&1

@@ -1,5 +1,5 @@
 #!/bin/bash
-# D10, B4: with --on-failure auto, a lost node does not end a job whose survivors have finalized.
+# With --on-failure auto, a lost node does not end a job whose survivors have finalized.
 . "$(dirname "$0")/../support/common.sh"
 compile_program finalized_survivors_hang
 timeout 40 "$BANYAN" run --local-nodes 2 --ppn 1 ./finalized_survivors_hang

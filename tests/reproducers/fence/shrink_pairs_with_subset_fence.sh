@@ -1,5 +1,5 @@
 #!/bin/bash
-# F5, F13: after a death, banyan_shrink over all ranks is paired with the program's own fence over the surviving ranks.
+# After a death, banyan_shrink over all ranks is paired with the program's own fence over the surviving ranks.
 # Both return BANYAN_ERR_INVALID_ARGUMENT, although that fence has no dead participant. With CONTROL=1 no rank dies.
 . "$(dirname "$0")/../support/common.sh"
 compile_program shrink_pairs_with_subset_fence

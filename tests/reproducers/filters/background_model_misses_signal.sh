@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: see docs/known-issues.md.
-# O8: a script runs two models as `cat input | model &`. Expected: SIGTERM ends both at once, and no
+# A script runs two models as `cat input | model &`. Expected: SIGTERM ends both at once, and no
 # warning names a filter. CONTROL=1 uses `model <input &`.
 . "$(dirname "$0")/../support/common.sh"
 echo parameters >input

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O4: rank 0 runs the documented `model > >(gzip > log.gz)`, and rank 1's failure ends the job.
+# Rank 0 runs the documented `model > >(gzip > log.gz)`, and rank 1's failure ends the job.
 # Expected: the filter gets 5 s, so log.gz has the 1000 lines that the model wrote 1 s earlier.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

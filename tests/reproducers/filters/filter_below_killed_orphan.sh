@@ -1,5 +1,5 @@
 #!/bin/bash
-# O4: "filters have until 1 s after the SIGKILL". In `timeout 60 model > >(gzip)`, gzip is a child of
+# "filters have until 1 s after the SIGKILL". In `timeout 60 model > >(gzip)`, gzip is a child of
 # timeout, which has its own process group. Expected: the log is complete after the job's time limit.
 . "$(dirname "$0")/../support/common.sh"
 [ "${CONTROL:-0}" = 1 ] && OPTION=--foreground

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O8, O4, L8: a rank that handles SIGUSR1 writes through `> >(gzip > log.gz)`, and the launcher gets SIGUSR1.
+# A rank that handles SIGUSR1 writes through `> >(gzip > log.gz)`, and the launcher gets SIGUSR1.
 # Expected: with status 0, log.gz is complete.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: see docs/known-issues.md.
-# O9: the rank succeeds, and leaves an idle process with a closed stdin. Expected: status 0.
+# The rank succeeds, and leaves an idle process with a closed stdin. Expected: status 0.
 # CONTROL=1: its stdin is /dev/null.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O4, L8, L9: a wrapper loads the environment that an earlier job saved with `export -p`, while another
+# A wrapper loads the environment that an earlier job saved with `export -p`, while another
 # job runs on the node. Expected: its filter finishes, and its background process ends with the job.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

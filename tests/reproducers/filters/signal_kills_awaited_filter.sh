@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: see docs/known-issues.md.
-# O4, O8: the input of a filter has ended, and the script waits for that filter when SIGUSR1 arrives. It
+# The input of a filter has ended, and the script waits for that filter when SIGUSR1 arrives. It
 # then looks like `model <<EOF`. Expected: log.gz is complete. CONTROL=1 sends no signal.
 . "$(dirname "$0")/../support/common.sh"
 cat >job.sh <<'SCRIPT'

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O4, O8: a signal spares the filter in `model > >(filter)`. Here the model has exited, its filter still
+# A signal spares the filter in `model > >(filter)`. Here the model has exited, its filter still
 # has input to process, and the script's next step gets SIGUSR1. Expected: log.gz is complete.
 . "$(dirname "$0")/../support/common.sh"
 cat >job.sh <<'SCRIPT'

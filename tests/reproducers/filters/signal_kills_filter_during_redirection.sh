@@ -1,5 +1,5 @@
 #!/bin/bash
-# O4, O8: a signal spares the filter in `exec > >(gzip > log.gz)`. Here SIGUSR1 arrives while the script
+# A signal spares the filter in `exec > >(gzip > log.gz)`. Here SIGUSR1 arrives while the script
 # runs a function with its own redirection, so the shell holds the filter's pipe under a saved descriptor.
 # Expected: status 0 and a complete log.gz.
 . "$(dirname "$0")/../support/common.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O4, O8: a signal spares the filter in `model > >(gzip > log.gz)`. Here the user is not root, and the
+# A signal spares the filter in `model > >(gzip > log.gz)`. Here the user is not root, and the
 # model or the filter is execute-only. Expected: the model gets SIGTERM, and log.gz is complete.
 . "$(dirname "$0")/../support/users.sh"
 . "$(dirname "$0")/../support/common.sh"

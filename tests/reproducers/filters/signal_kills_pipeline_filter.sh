@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: see docs/known-issues.md.
-# O4: the time limit ends `model | gzip`, whose model has no handler for SIGTERM. Expected: log.gz
+# The time limit ends `model | gzip`, whose model has no handler for SIGTERM. Expected: log.gz
 # has the lines that the model wrote earlier. CONTROL=1 uses `> >(gzip)`.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

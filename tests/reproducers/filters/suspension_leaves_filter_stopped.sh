@@ -1,5 +1,5 @@
 #!/bin/bash
-# O8, O4: SIGTSTP arrives while a rank with a filter is exiting, and SIGCONT follows 1 s later.
+# SIGTSTP arrives while a rank with a filter is exiting, and SIGCONT follows 1 s later.
 # Expected: the filter continues, log.gz is complete, and the status is 0.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O4: an unprivileged daemon cannot read /proc/PID/fd of a filter that is execute-only or set-ID, and
+# An unprivileged daemon cannot read /proc/PID/fd of a filter that is execute-only or set-ID, and
 # kills it after 1 s, with status 0 and no warning. CONTROL=1: the filter's file is readable.
 . "$(dirname "$0")/../support/users.sh"; . "$(dirname "$0")/../support/common.sh"; prepare_work_directory
 cc -x c - -o filter <<'END' || exit 2

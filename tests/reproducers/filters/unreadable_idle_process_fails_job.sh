@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: see docs/known-issues.md.
-# O4: a background process that is no filter is killed after 1 s, with status 0. Here the user is not root,
+# A background process that is no filter is killed after 1 s, with status 0. Here the user is not root,
 # and the process is execute-only, with all streams on /dev/null. Expected: status 0, as in release 0.2.0.
 . "$(dirname "$0")/../support/users.sh"
 . "$(dirname "$0")/../support/common.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O8: the user is not root, and a model with a signal handler reads a finished pipe below an execute-only
+# The user is not root, and a model with a signal handler reads a finished pipe below an execute-only
 # wrapper. Expected: the model gets SIGUSR1 and SIGTERM. CONTROL=1 makes the wrapper readable.
 . "$(dirname "$0")/../support/users.sh"
 . "$(dirname "$0")/../support/common.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O8: SIGUSR1 reaches a rank's programs, and the reader of a pipeline is spared only if it does not handle
+# SIGUSR1 reaches a rank's programs, and the reader of a pipeline is spared only if it does not handle
 # the signal. Here the model takes it with sigtimedwait, and its feeder has an EXIT trap. Expected: the
 # model gets the signal, as in release 0.2.0.
 . "$(dirname "$0")/../support/common.sh"

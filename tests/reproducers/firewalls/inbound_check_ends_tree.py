@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R5, D6: a stateful firewall drops the new outgoing connections of node 1 of 2. The root crashes.
+"""A stateful firewall drops the new outgoing connections of node 1 of 2. The root crashes.
 The successor on node 0 recovers, but exits for lack of a ping. Node 1 cannot win: the tree ends."""
 
 import sys

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Known issue: see docs/known-issues.md.
-"""R5, R7: a stateful firewall drops the new incoming connections of node 0. The root crashes.
+"""A stateful firewall drops the new incoming connections of node 0. The root crashes.
 The successor on node 0 renews all leases, but no launcher can reach it."""
 
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R5: a stateful firewall drops the new incoming connections of node 0 for 12 s. The root crashes.
+"""A stateful firewall drops the new incoming connections of node 0 for 12 s. The root crashes.
 The successor on node 0 exits, and the next one declares node 0 dead, although that can dial it."""
 
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D6: a stateful firewall drops the new outgoing connections of one node of a resident tree. A job
+"""A stateful firewall drops the new outgoing connections of one node of a resident tree. A job
 that only prints one line per rank never ends."""
 
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B19: a stateful firewall drops the new outgoing connections of one node, and its links to the
+"""A stateful firewall drops the new outgoing connections of one node, and its links to the
 root are reset while the ranks compute. Its rank is killed, and no survivor ever learns of that."""
 
 import sys

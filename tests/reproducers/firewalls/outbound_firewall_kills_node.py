@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B9: a stateful firewall on one node rejects its new outgoing connections, and its links to the
+"""A stateful firewall on one node rejects its new outgoing connections, and its links to the
 root are reset. It takes the refusals for a crash of the root and of eight peers, and exits."""
 
 import sys

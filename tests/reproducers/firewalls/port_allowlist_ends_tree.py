@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D5, R5: each node's firewall admits new connections only to the ports that listen after the
+"""Each node's firewall admits new connections only to the ports that listen after the
 start. The root pauses for 1.5 s. Each successor recovers, but exits after 4 s for lack of a ping.
 Once every machine has hosted one, no node starts a candidate, and the tree ends."""
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D6, D2: the root's host rejects packets from node 0. Later the daemon of node 1 crashes. Node 0
+"""The root's host rejects packets from node 0. Later the daemon of node 1 crashes. Node 0
 exits: "the root has crashed"."""
 
 import sys

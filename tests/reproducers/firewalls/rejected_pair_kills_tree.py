@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D5, D6: in a resident tree of two nodes a firewall rejects the path between the nodes. A short
+"""In a resident tree of two nodes a firewall rejects the path between the nodes. A short
 pause of the root ends the tree."""
 
 import signal

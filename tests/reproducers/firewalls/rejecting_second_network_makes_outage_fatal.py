@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D5, B9: the hosts have a second network, on which a firewall has always rejected TCP. The route
+"""The hosts have a second network, on which a firewall has always rejected TCP. The route
 to node 7 on the first network is withdrawn for 1.5 s. Node 7 is declared dead: "its port refuses
 connections". In the control, the firewall drops the packets instead."""
 

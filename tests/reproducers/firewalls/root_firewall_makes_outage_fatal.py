@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B9: a stateful firewall on the root's host rejects its new outgoing connections. During an outage
+"""A stateful firewall on the root's host rejects its new outgoing connections. During an outage
 of 1 s the root dials again, takes its own refusals for crashes, and declares every node dead."""
 
 import sys

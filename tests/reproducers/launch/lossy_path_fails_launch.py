@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Known issue: see docs/known-issues.md.
-"""D6: the path between the launch host and one node loses 90% of its packets. The other nodes reach
+"""The path between the launch host and one node loses 90% of its packets. The other nodes reach
 both, but the launch fails."""
 
 import sys

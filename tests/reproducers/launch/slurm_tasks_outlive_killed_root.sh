@@ -1,5 +1,5 @@
 #!/bin/bash
-# B12: slurmd on n2 hangs, and the root is killed while the step is stalled. 30 s later, no process of the
+# slurmd on n2 hangs, and the root is killed while the step is stalled. 30 s later, no process of the
 # launch may remain. CONTROL=1 sends SIGTERM to the launcher instead.
 . "$(dirname "$0")/../support/hosts.sh"
 create_hosts 3; start_slurm

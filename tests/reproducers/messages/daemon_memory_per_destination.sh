@@ -1,5 +1,5 @@
 #!/bin/bash
-# M7: a daemon keeps state for every pair of a local rank and a destination.
+# A daemon keeps state for every pair of a local rank and a destination.
 . "$(dirname "$0")/../support/common.sh"
 compile_program daemon_memory_per_destination
 timeout 110 "$BANYAN" run --local-nodes "${NODE_COUNT:-1}" --ppn 1024 ./daemon_memory_per_destination >output 2>&1

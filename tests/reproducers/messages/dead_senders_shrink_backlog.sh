@@ -1,5 +1,5 @@
 #!/bin/bash
-# M5, B4: parts of dead senders' messages stay in the backlog, so that a 14 MiB exchange deadlocks.
+# Parts of dead senders' messages stay in the backlog, so that a 14 MiB exchange deadlocks.
 . "$(dirname "$0")/../support/common.sh"
 compile_program dead_senders_shrink_backlog
 timeout 30 "$BANYAN" run --local-nodes 3 --ppn 64 ./dead_senders_shrink_backlog >output 2>&1

@@ -1,5 +1,5 @@
 #!/bin/bash
-# M6: a blocked receive always gets its source's next message. It does not once a daemon has accepted that source's offers for computing ranks
+# A blocked receive always gets its source's next message. It does not once a daemon has accepted that source's offers for computing ranks
 # with event descriptors, if a pause of 1 s delays the fragments until those ranks' windows are full. CONTROL=1 omits the event descriptors.
 . "$(dirname "$0")/../support/common.sh"
 compile_program accepted_offer

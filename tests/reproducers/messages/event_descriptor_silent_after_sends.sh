@@ -1,5 +1,5 @@
 #!/bin/bash
-# M8, B19: after a few hundred sends, the event descriptor reports neither a message nor a death.
+# After a few hundred sends, the event descriptor reports neither a message nor a death.
 . "$(dirname "$0")/../support/common.sh"
 compile_program event_descriptor_silent_after_sends
 timeout 100 "$BANYAN" run --local-nodes 3 --ppn "${PPN:-1}" ./event_descriptor_silent_after_sends >output 2>&1

@@ -1,5 +1,5 @@
 #!/bin/bash
-# F14: banyan_finalize does not end a banyan_send that is blocked in another thread.
+# banyan_finalize does not end a banyan_send that is blocked in another thread.
 . "$(dirname "$0")/../support/common.sh"
 compile_program finalize_leaves_calls_blocked
 timeout 100 "$BANYAN" run --local-nodes 2 --ppn 1 ./finalize_leaves_calls_blocked >output 2>&1

@@ -1,5 +1,5 @@
 #!/bin/bash
-# M6: a rank that receives from any rank never serves a sender with a full window while another sender's
+# A rank that receives from any rank never serves a sender with a full window while another sender's
 # messages arrive less than 0.1 s apart. CONTROL=1 omits the other sender.
 . "$(dirname "$0")/../support/common.sh"
 compile_program frequent_messages_starve_offer

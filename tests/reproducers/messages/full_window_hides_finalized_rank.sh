@@ -1,5 +1,5 @@
 #!/bin/bash
-# M2: a send to a rank that has finalized stays pending while slow receivers hold the sender's window.
+# A send to a rank that has finalized stays pending while slow receivers hold the sender's window.
 . "$(dirname "$0")/../support/common.sh"
 compile_program full_window_send
 for mode in finalize_before finalize_known finalize_after; do

@@ -1,5 +1,5 @@
 #!/bin/bash
-# M6, F15: under ulimit -v of 2 GB, a gather of 16 MiB messages disconnects the receiver.
+# Under ulimit -v of 2 GB, a gather of 16 MiB messages disconnects the receiver.
 . "$(dirname "$0")/../support/common.sh"
 compile_program gather_exhausts_address_space
 [ "$CONTROL" = 1 ] || LIMIT="ulimit -v 2000000;"

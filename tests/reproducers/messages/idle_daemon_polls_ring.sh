@@ -1,5 +1,5 @@
 #!/bin/bash
-# M7: an idle daemon polls a send ring whose next entry waits for an unwritten fragment.
+# An idle daemon polls a send ring whose next entry waits for an unwritten fragment.
 . "$(dirname "$0")/../support/common.sh"
 compile_program idle_daemon_polls_ring
 timeout 60 "$BANYAN" run --local-nodes 3 --ppn 1 ./idle_daemon_polls_ring >output 2>&1

@@ -1,5 +1,5 @@
 #!/bin/bash
-# M5, M6: later calls of banyan_isend do not move held messages, although the receiver waits.
+# Later calls of banyan_isend do not move held messages, although the receiver waits.
 . "$(dirname "$0")/../support/common.sh"
 compile_program isend_never_reopens_window
 timeout 100 "$BANYAN" run --local-nodes 1 --ppn 64 ./isend_never_reopens_window >output 2>&1

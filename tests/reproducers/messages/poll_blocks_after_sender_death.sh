@@ -1,5 +1,5 @@
 #!/bin/bash
-# F15, M4: after a sender died within a message, every receive from any rank with timeout 0 blocks for 1 s.
+# After a sender died within a message, every receive from any rank with timeout 0 blocks for 1 s.
 . "$(dirname "$0")/../support/common.sh"
 compile_program poll_blocks_after_sender_death
 timeout 60 "$BANYAN" run --local-nodes 2 --ppn 1 ./poll_blocks_after_sender_death >output 2>&1

@@ -1,5 +1,5 @@
 #!/bin/bash
-# M2, M4: a receive with timeout 0 misses a message whose sender already has BANYAN_OK from banyan_wait, although "a poll
+# A receive with timeout 0 misses a message whose sender already has BANYAN_OK from banyan_wait, although "a poll
 # finds every result that the daemon has" (docs/api.md). With CONTROL=1 the receive has a timeout of 1 s.
 . "$(dirname "$0")/../support/common.sh"
 compile_program poll_misses_acknowledged_message

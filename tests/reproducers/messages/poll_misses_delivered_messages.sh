@@ -1,5 +1,5 @@
 #!/bin/bash
-# M4: a receive with timeout 0 reports a timeout although delivered messages wait.
+# A receive with timeout 0 reports a timeout although delivered messages wait.
 . "$(dirname "$0")/../support/common.sh"
 compile_program poll_misses_delivered_messages
 timeout 100 "$BANYAN" run --local-nodes 2 --ppn 64 ./poll_misses_delivered_messages "${MESSAGE_SIZE:-16000}" >output 2>&1

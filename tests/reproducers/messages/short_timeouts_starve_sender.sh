@@ -1,5 +1,5 @@
 #!/bin/bash
-# M6: a loop of receives with timeouts below 0.1 s gets no message of a sender whose window is full.
+# A loop of receives with timeouts below 0.1 s gets no message of a sender whose window is full.
 . "$(dirname "$0")/../support/common.sh"
 compile_program full_window_send
 "$BANYAN" run --time-limit 60 --local-nodes 1 --ppn 64 ./full_window_send short_timeouts >output 2>&1

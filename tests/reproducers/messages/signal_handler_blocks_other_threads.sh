@@ -1,5 +1,5 @@
 #!/bin/bash
-# F14, M4: a signal handler on a blocked thread blocks the polls of other threads.
+# A signal handler on a blocked thread blocks the polls of other threads.
 . "$(dirname "$0")/../support/common.sh"
 compile_program signal_handler_blocks_other_threads
 timeout 100 "$BANYAN" run --local-nodes 2 --ppn 1 ./signal_handler_blocks_other_threads >output 2>&1

@@ -1,5 +1,5 @@
 #!/bin/bash
-# M6: two receivers that compute keep a third rank's receive from any rank from getting its message.
+# Two receivers that compute keep a third rank's receive from any rank from getting its message.
 . "$(dirname "$0")/../support/common.sh"
 compile_program slow_receivers_block_third_rank
 timeout 60 "$BANYAN" run --local-nodes 1 --ppn 64 ./slow_receivers_block_third_rank any >output 2>&1

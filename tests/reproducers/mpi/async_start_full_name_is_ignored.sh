@@ -1,5 +1,5 @@
 #!/bin/bash
-# X3: with --on-failure continue, a death after MPI_Init kills all survivors if the asynchronous start-up is selected with
+# With --on-failure continue, a death after MPI_Init kills all survivors if the asynchronous start-up is selected with
 # the parameter's full name, ompi_async_mpi_init. CONTROL=1 uses async_mpi_init.
 . "$(dirname "$0")/../support/mpi.sh"
 build_mpi_steps "${MPI_LIBRARY:-openmpi}"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# X2: with --on-failure continue and Open MPI's fully asynchronous start-up, a job whose second node's ranks exit with 0
+# With --on-failure continue and Open MPI's fully asynchronous start-up, a job whose second node's ranks exit with 0
 # without MPI_Init gets status 0 and no message. CONTROL=1 keeps the barrier in MPI_Init.
 . "$(dirname "$0")/../support/mpi.sh"
 build_mpi_steps "${MPI_LIBRARY:-openmpi}"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# X3: with --on-failure continue and Open MPI's fully asynchronous start-up, a death after MPI_Init kills all survivors
+# With --on-failure continue and Open MPI's fully asynchronous start-up, a death after MPI_Init kills all survivors
 # when the first ones call MPI_Finalize. CONTROL=1 keeps the barrier in MPI_Init.
 . "$(dirname "$0")/../support/mpi.sh"
 build_mpi_steps openmpi

@@ -1,5 +1,5 @@
 #!/bin/bash
-# X1, X7: a wrapper runs a PMIx client that commits, and then an Open MPI program with asynchronous start-up whose rank 0 is
+# A wrapper runs a PMIx client that commits, and then an Open MPI program with asynchronous start-up whose rank 0 is
 # 4 s late. The peers' gets of its contact data fail after 2 s, and they abort. CONTROL=1 omits the client's commit.
 . "$(dirname "$0")/../support/mpi.sh"
 build_pmix_steps system

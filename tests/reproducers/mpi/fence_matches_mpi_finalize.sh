@@ -1,5 +1,5 @@
 #!/bin/bash
-# B13, F4, M4: in a rank that also uses MPI, banyan_finalize has no effect on peers, and MPI_Finalize enters their fence.
+# In a rank that also uses MPI, banyan_finalize has no effect on peers, and MPI_Finalize enters their fence.
 . "$(dirname "$0")/../support/common.sh"
 cc() { "${MPICC:-mpicc.openmpi}" "$@"; }
 compile_program fence_matches_mpi_finalize

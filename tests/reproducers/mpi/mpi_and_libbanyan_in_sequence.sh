@@ -1,5 +1,5 @@
 #!/bin/bash
-# D1, D10: a rank that uses MPI and libbanyan one after the other has its job ended.
+# A rank that uses MPI and libbanyan one after the other has its job ended.
 . "$(dirname "$0")/../support/common.sh"
 cc() { "${MPICC:-mpicc.openmpi}" "$@"; }
 compile_program mpi_and_libbanyan_in_sequence

@@ -1,5 +1,5 @@
 #!/bin/bash
-# X3: --on-failure continue must keep the survivors if a wrapper selects the asynchronous start-up. CONTROL=1 also tells banyan.
+# --on-failure continue must keep the survivors if a wrapper selects the asynchronous start-up. CONTROL=1 also tells banyan.
 . "$(dirname "$0")/../support/mpi.sh"
 build_mpi_steps openmpi
 variables=(OMPI_MCA_pmix_base_async_modex=1 OMPI_MCA_pmix_base_collect_data=0 OMPI_MCA_async_mpi_init=1)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D5: a node of a resident tree is unreachable for 2.95 s. Its interface is reset 0.7 s into the
+"""A node of a resident tree is unreachable for 2.95 s. Its interface is reset 0.7 s into the
 outage."""
 
 import json

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D5, D6: the path between the root's host (node 0) and node 2 is blackholed. A later 2.7 s outage
+"""The path between the root's host (node 0) and node 2 is blackholed. A later 2.7 s outage
 of node 2 kills it."""
 
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D6, R5: a second login host reaches the nodes but not the root. Its job must run, survive the
+"""A second login host reaches the nodes but not the root. Its job must run, survive the
 loss of the node that relays it with all its output, and its `stop` must succeed."""
 
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B19, D6, W8: some paths between a node and its parent are blackholed while the ranks compute.
+"""Some paths between a node and its parent are blackholed while the ranks compute.
 Later one rank is killed."""
 
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B19, B15, D6: the paths between 15 disjoint pairs of nodes lose 55% of their packets, and a rank
+"""The paths between 15 disjoint pairs of nodes lose 55% of their packets, and a rank
 of another node is killed."""
 
 import sys

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Known issue: see docs/known-issues.md.
-"""D6: the paths between 16 disjoint pairs of nodes lose 25% of their packets. Each rank sends its
+"""The paths between 16 disjoint pairs of nodes lose 25% of their packets. Each rank sends its
 partner 100 small messages per second, and one takes over 10 s, although relays have no loss.
 CONTROL=1 blackholes the same paths, which banyan routes around."""
 

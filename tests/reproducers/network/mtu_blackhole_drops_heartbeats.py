@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B9: the switch port of the root's host drops full-size packets. Every second daemon pauses for
+"""The switch port of the root's host drops full-size packets. Every second daemon pauses for
 2 s, which makes a heartbeat larger than one segment. Heartbeat links never use small segments, so
 no heartbeat arrives any more, and the job ends. CONTROL=1 omits the filter."""
 

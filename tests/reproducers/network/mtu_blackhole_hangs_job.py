@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B4, B15, B19: the switch port of node 0 drops full-size packets. Node 3 crashes. Nodes 0 and 1
+"""The switch port of node 0 drops full-size packets. Node 3 crashes. Nodes 0 and 1
 never learn it, and the job hangs."""
 
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D6: rack A (the root, nodes 0-11) and rack B (nodes 14-15) cannot reach each other. Rack C (nodes
+"""Rack A (the root, nodes 0-11) and rack B (nodes 14-15) cannot reach each other. Rack C (nodes
 12-13) reaches both."""
 
 import sys

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Known issue: see docs/known-issues.md.
-"""B15, B19: a node loses its network, and the root pauses twice. Just before the declaration the
+"""A node loses its network, and the root pauses twice. Just before the declaration the
 paths between the nodes fail, and each level of the tree delays the report further, beyond 10 s.
 CONTROL=1 omits the faults of the paths.
 

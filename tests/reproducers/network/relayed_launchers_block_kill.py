@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2, D6: `kill` must reach the root from a host without a direct path, although that host's
+"""`kill` must reach the root from a host without a direct path, although that host's
 launchers use every relay that they can get. CONTROL=1 starts fewer of them."""
 
 import sys

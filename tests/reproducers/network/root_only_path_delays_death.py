@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B19, B15: one node loses its paths to the other nodes but keeps that to the root, and another
+"""One node loses its paths to the other nodes but keeps that to the root, and another
 node's rank is killed. The search for a relay tries the root only once in NODE_COUNT candidates."""
 
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D2, D7, R2: each host has a second address that its peers cannot reach, as a container bridge
+"""Each host has a second address that its peers cannot reach, as a container bridge
 has. Crashes count as silence."""
 
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D6: of 64 nodes, each of the last four reaches only one other node, which reaches the root.
+"""Of 64 nodes, each of the last four reaches only one other node, which reaches the root.
 Nobody may die. CONTROL=1 leaves them a path to a quarter of the nodes."""
 
 import sys

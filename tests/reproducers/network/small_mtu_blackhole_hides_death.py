@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B4, B19: during a job, node 0's port starts to drop packets of over 1,100 bytes, or of over
+"""During a job, node 0's port starts to drop packets of over 1,100 bytes, or of over
 MAX_PACKET_BYTES. Node 3 crashes, and every survivor must learn of that within 10 s.
 CONTROL=1 drops only packets of over 1,260 bytes. An argument sets the observation time in s."""
 

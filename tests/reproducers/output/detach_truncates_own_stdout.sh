@@ -1,5 +1,5 @@
 #!/bin/bash
-# O5: --output names the file that is already the launcher's stderr. Expected: it is not truncated.
+# --output names the file that is already the launcher's stderr. Expected: it is not truncated.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null
 "$BANYAN" start --tree a.tree --local-nodes 2 || exit 2

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O1: `--error /dev/stdout | reader` must give whole lines, as `2>&1 | reader` does.
+# `--error /dev/stdout | reader` must give whole lines, as `2>&1 | reader` does.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null
 [ "${CONTROL:-0}" = 1 ] && options=() || options=(--error /dev/stdout)

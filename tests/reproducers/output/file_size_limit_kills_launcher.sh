@@ -1,5 +1,5 @@
 #!/bin/bash
-# O2, O9, O11: the --output file that the launcher writes reaches RLIMIT_FSIZE.
+# The --output file that the launcher writes reaches RLIMIT_FSIZE.
 # Expected: status 125, one line on stderr, and a filled report.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

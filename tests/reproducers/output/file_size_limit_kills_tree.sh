@@ -1,5 +1,5 @@
 #!/bin/bash
-# R12, R1: a detached job's shared --output file reaches the soft RLIMIT_FSIZE of `banyan start`.
+# A detached job's shared --output file reaches the soft RLIMIT_FSIZE of `banyan start`.
 # Expected: that job gets status 125 (or 0), and the tree and its other job continue.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

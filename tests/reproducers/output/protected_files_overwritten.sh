@@ -1,5 +1,5 @@
 #!/bin/bash
-# O6: `wait --report` must refuse its job's output file, and no option may overwrite a tree file.
+# `wait --report` must refuse its job's output file, and no option may overwrite a tree file.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null
 "$BANYAN" start --tree a.tree --local-nodes 2 && cp -p a.tree copy.tree || exit 2

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O2, O9, L8: the --output file exceeds a quota on a file system that, like NFS, reports it at close.
+# The --output file exceeds a quota on a file system that, like NFS, reports it at close.
 # Expected: status 125 and a message. Needs root and /dev/fuse.
 if [ -z "$IN_NAMESPACE" ]; then
   unshare --mount --pid --fork true || exit 2

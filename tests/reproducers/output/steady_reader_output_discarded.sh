@@ -1,5 +1,5 @@
 #!/bin/bash
-# O2: stdout's reader takes 8 KiB every 0.1 s, so the pipe is never blocked for 1 s.
+# stdout's reader takes 8 KiB every 0.1 s, so the pipe is never blocked for 1 s.
 # Expected: after the time limit all 100000 lines, which the rank wrote at its start, arrive.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O2: stdout is a Unix socket (as under Node.js, ksh or systemd) whose reader takes 8 KiB every 0.1 s.
+# stdout is a Unix socket (as under Node.js, ksh or systemd) whose reader takes 8 KiB every 0.1 s.
 # Expected: after the time limit all 100000 lines, which the rank wrote at its start, arrive.
 . "$(dirname "$0")/../support/common.sh"
 line_count=$(python3 - "$BANYAN" "${CONTROL:-0}" <<'PYTHON'

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O2: stdout is a FIFO whose reader does not read, and the ranks end before --time-limit with their
+# stdout is a FIFO whose reader does not read, and the ranks end before --time-limit with their
 # output queued in the launcher. Expected: the launcher returns about 1 s after the limit, with 124.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

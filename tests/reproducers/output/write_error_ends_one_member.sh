@@ -1,5 +1,5 @@
 #!/bin/bash
-# O2: three members write to one --output file, and its device is full.
+# Three members write to one --output file, and its device is full.
 # Expected: the write error ends all three at once, because all their later output is discarded.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/bin/bash
-# X2: after PMIx_Finalize in an MPICH rank, an exit with 0 before MPI_Finalize is no death, and the job hangs.
+# After PMIx_Finalize in an MPICH rank, an exit with 0 before MPI_Finalize is no death, and the job hangs.
 # CONTROL=1 omits the PMIx calls.
 . "$(dirname "$0")/../support/mpi.sh"
 mpicc.mpich -w "$PROGRAMS/mpi/pmix_finalize_hides_mpi_exit.c" $(pkg-config --cflags --libs pmix) -o program || exit 2

@@ -1,5 +1,5 @@
 #!/bin/bash
-# B14, X7: with OpenPMIx 5, a rank replaces a key, reads another of its own keys with PMIX_GET_REFRESH_CACHE, as a loop over all
+# With OpenPMIx 5, a rank replaces a key, reads another of its own keys with PMIX_GET_REFRESH_CACHE, as a loop over all
 # ranks does, and then commits and fences. Its peer reads the new value, and the rank itself the old one. CONTROL=1 omits that get.
 . "$(dirname "$0")/../support/mpi.sh"
 build_pmix_steps openmpi5

@@ -1,5 +1,5 @@
 #!/bin/bash
-# X7: a PMIx_Get must wait 2 s for a missing key. Rank 1's get fails after 1 s, because rank 0 of the same node has waited
+# A PMIx_Get must wait 2 s for a missing key. Rank 1's get fails after 1 s, because rank 0 of the same node has waited
 # 1 s for that key. The owner commits it when rank 0's get has failed. CONTROL=1 omits rank 0's get.
 . "$(dirname "$0")/../support/mpi.sh"
 build_pmix_steps system

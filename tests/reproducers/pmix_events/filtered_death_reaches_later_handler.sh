@@ -1,5 +1,5 @@
 #!/bin/bash
-# B19, X3: a death that no handler's filter matched reaches a later handler for that rank once, and no default handler.
+# A death that no handler's filter matched reaches a later handler for that rank once, and no default handler.
 # CONTROL=1 omits the first handler.
 . "$(dirname "$0")/../support/pmix_events.sh"
 first_step=0/register:death:2; [ "$CONTROL" = 1 ] && first_step=

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Only for --pmix-client auto: libpmix's client has this bug.
-# B19, X3: a handler without a filter gets every death, also if one with PMIX_EVENT_AFFECTED_PROC was registered first.
+# A handler without a filter gets every death, also if one with PMIX_EVENT_AFFECTED_PROC was registered first.
 # CONTROL=1 omits the first handler.
 . "$(dirname "$0")/../support/pmix_events.sh"
 first_step=0/register:death:2; [ "$CONTROL" = 1 ] && first_step=

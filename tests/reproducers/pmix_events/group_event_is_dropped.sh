@@ -1,5 +1,5 @@
 #!/bin/bash
-# X7: an event reaches its targets. PMIx_Notify_event with PMIX_EVENT_CUSTOM_RANGE = {group name, PMIX_RANK_WILDCARD} succeeds,
+# An event reaches its targets. PMIx_Notify_event with PMIX_EVENT_CUSTOM_RANGE = {group name, PMIX_RANK_WILDCARD} succeeds,
 # but no member gets event 1. Event 2 goes to all ranks after it. CONTROL=1 names the target by its rank in the job.
 . "$(dirname "$0")/../support/mpi.sh"
 target=group; [ "$CONTROL" = 1 ] && target=1

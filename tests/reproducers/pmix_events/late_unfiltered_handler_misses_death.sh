@@ -1,6 +1,6 @@
 #!/bin/bash
 # Only for --pmix-client auto: libpmix's client has this bug.
-# B19: a handler that is registered later gets every death. With OpenPMIx 5, one without directives misses the earlier deaths that
+# A handler that is registered later gets every death. With OpenPMIx 5, one without directives misses the earlier deaths that
 # the filter of an existing handler rejected. CONTROL=1 omits that handler.
 . "$(dirname "$0")/../support/pmix_events.sh"
 library=openmpi5

@@ -1,5 +1,5 @@
 #!/bin/bash
-# B19: a handler that is registered later gets every death. With OpenPMIx before 4.2.3, rank 0 has a handler for rank 2's death,
+# A handler that is registered later gets every death. With OpenPMIx before 4.2.3, rank 0 has a handler for rank 2's death,
 # and sends 600 events before and after rank 3 dies. Its new handler for rank 3 never runs. CONTROL=1 omits the first handler.
 . "$(dirname "$0")/../support/pmix_events.sh"
 library=${PMIX_LIBRARY:-openmpi4}

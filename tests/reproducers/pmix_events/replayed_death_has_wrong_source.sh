@@ -1,5 +1,5 @@
 #!/bin/bash
-# X3: the source of a death event is the dead rank. With OpenPMIx before 4.2.3, rank 0 has a handler for rank 1's death, and registers
+# The source of a death event is the dead rank. With OpenPMIx before 4.2.3, rank 0 has a handler for rank 1's death, and registers
 # handlers for ranks 2 and 3 after they have died. Both events have the same source. CONTROL=1 omits the first handler.
 . "$(dirname "$0")/../support/pmix_events.sh"
 library=${PMIX_LIBRARY:-openmpi4}

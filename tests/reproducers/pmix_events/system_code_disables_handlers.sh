@@ -1,5 +1,5 @@
 #!/bin/bash
-# B19, X3: a PMIx client with a handler for PMIX_ERR_PROC_TERM_WO_SYNC gets every death, also after a registration for that code
+# A PMIx client with a handler for PMIX_ERR_PROC_TERM_WO_SYNC gets every death, also after a registration for that code
 # and PMIX_EVENT_NODE_DOWN. CONTROL=1 omits that registration.
 . "$(dirname "$0")/../support/pmix_events.sh"
 for library in system openmpi4 openmpi5; do

@@ -1,5 +1,5 @@
 #!/bin/bash
-# X3: a client gets each death once. With OpenPMIx 5, rank 0 has a handler for rank 2's death and one without a filter, which
+# A client gets each death once. With OpenPMIx 5, rank 0 has a handler for rank 2's death and one without a filter, which
 # gets rank 3's death. A later handler for rank 3 makes the server send that death again. CONTROL=1 omits the first handler.
 . "$(dirname "$0")/../support/pmix_events.sh"
 library=${PMIX_LIBRARY:-openmpi5}

@@ -1,5 +1,5 @@
 #!/bin/bash
-# R5, R13: the root pauses for 2.5 s just after `run --detach` has printed its ids. `wait` for the last id must return 0, not
+# The root pauses for 2.5 s just after `run --detach` has printed its ids. `wait` for the last id must return 0, not
 # 125 for an unknown job. CONTROL=1 omits the pause.
 source "$(dirname "$0")/../support/common.sh"
 exec </dev/null

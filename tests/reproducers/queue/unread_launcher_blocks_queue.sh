@@ -1,5 +1,5 @@
 #!/bin/bash
-# R8: all ranks of a bound job have exited, but its launcher's stdout is not read.
+# All ranks of a bound job have exited, but its launcher's stdout is not read.
 # Expected: another job starts on the idle node, as it does if the first job is unbound.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/bin/bash
-# R3, L10, O9: the members of a cold launch wait for open files for longer than --launch-timeout.
+# The members of a cold launch wait for open files for longer than --launch-timeout.
 # Expected: all succeed, because the launch timeout does not include that wait.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/bin/bash
-# U6, R3: with the hard limit that docs/operations.md requires (8 open files per rank plus 1,024),
+# With the hard limit that docs/operations.md requires (8 open files per rank plus 1,024),
 # the members of an ensemble fail with "Too many open files". CONTROL=1: the same ranks as one job.
 . "$(dirname "$0")/../support/common.sh"
 rank_count=512; member_count=16; [ -n "$CONTROL" ] && member_count=1

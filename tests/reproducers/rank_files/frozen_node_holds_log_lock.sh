@@ -1,5 +1,5 @@
 #!/bin/bash
-# B4: a node that freezes while it appends to a detached job's shared log keeps the file's lock. This
+# A node that freezes while it appends to a detached job's shared log keeps the file's lock. This
 # script holds that lock instead. Expected: the job ends with all its lines. CONTROL=1 takes no lock.
 . "$(dirname "$0")/../support/common.sh"
 "$BANYAN" start --tree a.tree --local-nodes 2 --ppn 1 || exit 2

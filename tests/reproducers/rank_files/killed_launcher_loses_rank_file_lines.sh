@@ -1,5 +1,5 @@
 #!/bin/bash
-# O3, W24: a killed rank loses only what its runtime buffers. Each rank records, in a mapped file, the
+# A killed rank loses only what its runtime buffers. Each rank records, in a mapped file, the
 # number of its last line whose write has returned. After a SIGKILL of the launcher, which ends the
 # job, its `--output log.%t` file must have that line.
 . "$(dirname "$0")/../support/common.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# U6: a node needs 8 open files per rank. The files that a running job keeps open beyond that must not
+# A node needs 8 open files per rank. The files that a running job keeps open beyond that must not
 # fail a later job. Expected: both jobs succeed, and every file is complete.
 . "$(dirname "$0")/../support/common.sh"
 ulimit -n 4096 && "$BANYAN" start --tree a.tree --local-nodes 1 --ppn 480 || exit 2

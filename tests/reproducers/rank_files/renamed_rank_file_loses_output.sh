@@ -1,5 +1,5 @@
 #!/bin/bash
-# O1, O5: a script renames its run directory when it is done, with its `%t` files in it. With separate
+# A script renames its run directory when it is done, with its `%t` files in it. With separate
 # --output and --error and a hard limit of 4,096 open files, the daemon must not reopen them by
 # path. Expected: status 0 and both lines, as in release 0.2.0.
 . "$(dirname "$0")/../support/common.sh"

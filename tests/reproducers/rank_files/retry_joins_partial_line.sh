@@ -1,5 +1,5 @@
 #!/bin/bash
-# O1, R10: a node is lost while its rank is inside a line, and the job is retried with -l.
+# A node is lost while its rank is inside a line, and the job is retried with -l.
 # Expected: the retry's first line is a line of its own.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

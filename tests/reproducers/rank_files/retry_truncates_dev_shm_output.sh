@@ -1,5 +1,5 @@
 #!/bin/bash
-# R10: the output file of a job with --retries is below /dev/shm. Expected: both attempts' lines are kept.
+# The output file of a job with --retries is below /dev/shm. Expected: both attempts' lines are kept.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null
 [ "${CONTROL:-0}" = 1 ] && parent_directory=/tmp || parent_directory=/dev/shm

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O1: one rank of a C program prints whole lines to stdout, which stdio buffers, and to stderr.
+# One rank of a C program prints whole lines to stdout, which stdio buffers, and to stderr.
 # Its --output file must have whole lines, as it has with two ranks.
 . "$(dirname "$0")/../support/common.sh"
 cat >model.c <<'C'

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O1: one rank prints whole lines to stdout and stderr in turn. Its --output file must have whole lines.
+# One rank prints whole lines to stdout and stderr in turn. Its --output file must have whole lines.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null
 [ "${CONTROL:-0}" = 1 ] && rank_count=2 || rank_count=1

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O1: a rank's stdout arrives. With `>log 2>>log`, the launcher's stdout and stderr have separate file
+# A rank's stdout arrives. With `>log 2>>log`, the launcher's stdout and stderr have separate file
 # offsets. Expected: log has all lines in order, because nothing writes to stderr.
 . "$(dirname "$0")/../support/common.sh"
 [ "${CONTROL:-0}" = 1 ] && RANK_COUNT=2

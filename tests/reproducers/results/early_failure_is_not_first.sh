@@ -1,5 +1,5 @@
 #!/bin/bash
-# L10, O9: rank 0 of member 0 exits with 3 at once, while its node still starts other ranks, which run for 4 s.
+# Rank 0 of member 0 exits with 3 at once, while its node still starts other ranks, which run for 4 s.
 # Member 1 exits with 7 after 2 s. Expected: status 3, that of the first member to fail. CONTROL=1 delays the first failure by 1 s.
 source "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/bin/bash
-# L10, O9: member 0 fails with 3 after 0.5 s, and its other rank handles SIGTERM for 4 s.
+# Member 0 fails with 3 after 0.5 s, and its other rank handles SIGTERM for 4 s.
 # Member 1 fails with 7 after 3 s. Expected: status 3, that of the first member to fail.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

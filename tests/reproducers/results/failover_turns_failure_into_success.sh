@@ -1,5 +1,5 @@
 #!/bin/bash
-# O9, R5: a rank exits with 3 just before the root crashes, and its node reaches the new root late.
+# A rank exits with 3 just before the root crashes, and its node reaches the new root late.
 # Two pauses of at most 1.5 s hold those intervals open. Expected: `banyan wait` returns 3.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/bin/bash
-# L10, O9: a rank of member 0 exits with 3 while the root is paused and replaced. Member 1 exits with 7 after the failover,
+# A rank of member 0 exits with 3 while the root is paused and replaced. Member 1 exits with 7 after the failover,
 # and member 0 ends last. Expected: status 3, that of the first member to fail. CONTROL=1 omits the pause.
 source "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/bin/bash
-# L10: members 2, 1 and 0 fail in that order while their launcher has no root. Expected: the status of member 2.
+# Members 2, 1 and 0 fail in that order while their launcher has no root. Expected: the status of member 2.
 # First the failures precede the election, and then they follow it while the launcher's relay is stopped.
 # CONTROL=1 omits the faults.
 source "$(dirname "$0")/../support/common.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# X2: the status is that of the first cause, and a node's death gives 125 and names the node. Node 1's daemon is killed. Rank 0
+# The status is that of the first cause, and a node's death gives 125 and names the node. Node 1's daemon is killed. Rank 0
 # fails because its connection to rank 1 closes, and is reported as the only cause. A FIFO stands for the TCP connection on
 # which Open MPI 5 sometimes gets SIGPIPE. With CONTROL=1 rank 0 ignores the closed connection.
 . "$(dirname "$0")/../support/common.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O11: a queued job of 4 ranks is spread over three nodes after a node's death. Its report must have node_count 3.
+# A queued job of 4 ranks is spread over three nodes after a node's death. Its report must have node_count 3.
 # CONTROL=1 submits it after the death.
 source "$(dirname "$0")/../support/common.sh"
 exec </dev/null

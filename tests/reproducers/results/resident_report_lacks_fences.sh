@@ -1,5 +1,5 @@
 #!/bin/bash
-# O11: the report and the trace of a job on a resident tree must have the phases of its fence.
+# The report and the trace of a job on a resident tree must have the phases of its fence.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null
 compile_program output_fence

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O11: a job that needs all nodes of a resident tree runs twice with the same --report and --trace,
+# A job that needs all nodes of a resident tree runs twice with the same --report and --trace,
 # and one node dies in between. Expected: the report has the second run's status.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O8, O9: the only rank exits with 0 after 1 s of a 3 s limit, while the launcher has SIGSTOP for 4 s.
+# The only rank exits with 0 after 1 s of a 3 s limit, while the launcher has SIGSTOP for 4 s.
 # Expected: status 0, because SIGSTOP only stalls output.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/bin/bash
-# O4, O8: a program behind a shell wrapper needs 3 s after SIGTERM to write its checkpoint.
+# A program behind a shell wrapper needs 3 s after SIGTERM to write its checkpoint.
 # Expected: it finishes within the 5 s before SIGKILL.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null

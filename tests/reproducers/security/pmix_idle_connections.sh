@@ -1,5 +1,5 @@
 #!/bin/bash
-# S4, X1: idle connections of another user fill the PMIx port's request queue. The port then closes
+# Idle connections of another user fill the PMIx port's request queue. The port then closes
 # the connections of the job's own ranks, whose PMIx_Init fails. CONTROL=1: no idle connections.
 . "$(dirname "$0")/../support/users.sh"; . "$(dirname "$0")/../support/common.sh"; prepare_work_directory
 cc -x c - $(pkg-config --cflags --libs pmix) -o client <<'END' || exit 2

@@ -1,5 +1,5 @@
 #!/bin/bash
-# S1, S4: the PMIx namespace, which is the port's only credential, consists of two values that every
+# The PMIx namespace, which is the port's only credential, consists of two values that every
 # local user can list. CONTROL=1: the second user states a namespace with a different job id.
 . "$(dirname "$0")/../support/users.sh"; . "$(dirname "$0")/../support/common.sh"; prepare_work_directory
 cc -rdynamic "$PROGRAMS/mpi/pmix_other_user.c" $(pkg-config --cflags --libs pmix) -o client || exit 2

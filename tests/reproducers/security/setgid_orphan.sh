@@ -1,5 +1,5 @@
 #!/bin/bash
-# L8, L9: with an unprivileged daemon, an ssh-agent that a rank starts outlives its job if another
+# With an unprivileged daemon, an ssh-agent that a rank starts outlives its job if another
 # job runs on the node. CONTROL=1: the daemon runs as root.
 . "$(dirname "$0")/../support/users.sh"; . "$(dirname "$0")/../support/common.sh"; prepare_work_directory
 [ -g "$(command -v ssh-agent)" ] || { echo "ssh-agent is not set-group-ID"; exit 2; }

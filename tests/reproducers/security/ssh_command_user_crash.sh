@@ -1,5 +1,5 @@
 #!/bin/bash
-# O9: `~USER` in --ssh-command crashes the launcher if USER is not in /etc/passwd and nsswitch.conf
+# `~USER` in --ssh-command crashes the launcher if USER is not in /etc/passwd and nsswitch.conf
 # lists a further module, as Debian's default does. CONTROL=1: a user of /etc/passwd.
 . "$(dirname "$0")/../support/common.sh"
 grep -q '^passwd:.*systemd' /etc/nsswitch.conf || { echo "passwd does not use libnss-systemd"; exit 2; }

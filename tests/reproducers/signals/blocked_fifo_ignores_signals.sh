@@ -1,5 +1,5 @@
 #!/bin/bash
-# O8: while the reader of an --output FIFO does not read, SIGUSR1 must reach the ranks and SIGTSTP must stop them.
+# While the reader of an --output FIFO does not read, SIGUSR1 must reach the ranks and SIGTSTP must stop them.
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null
 mkfifo output.fifo && exec 3<>output.fifo || exit 2

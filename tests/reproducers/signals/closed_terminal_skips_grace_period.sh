@@ -1,5 +1,5 @@
 #!/bin/bash
-# O8: when a terminal closes, the shell and then the kernel each send SIGHUP to the launcher. The ranks must keep their grace
+# When a terminal closes, the shell and then the kernel each send SIGHUP to the launcher. The ranks must keep their grace
 # period. CONTROL=1 omits the second signal.
 source "$(dirname "$0")/../support/common.sh"
 env --default-signal=HUP "$BANYAN" run -n 1 bash -c 'trap "touch saving; sleep 1; touch saved; exit" HUP; touch ready

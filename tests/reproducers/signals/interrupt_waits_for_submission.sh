@@ -1,6 +1,6 @@
 #!/bin/bash
 # CPUs: 4
-# O8: SIGTERM to the launcher of 16,000 members, sent when the first one runs, must reach the ranks and start no further member.
+# SIGTERM to the launcher of 16,000 members, sent when the first one runs, must reach the ranks and start no further member.
 # CONTROL=1 sends it after the root has all members.
 source "$(dirname "$0")/../support/common.sh"
 exec </dev/null

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2, D6: after a failover, a `stop` without a path to the new root ends the tree through a
+"""After a failover, a `stop` without a path to the new root ends the tree through a
 relay, then waits 30 s and exits with 125. CONTROL=1 keeps the direct path to the root."""
 
 import glob

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2, D6: a relayed `stop` ends the tree, but does not return within 12 s if a node that
+"""A relayed `stop` ends the tree, but does not return within 12 s if a node that
 was declared dead earlier is still silent. CONTROL=1 keeps the direct path to the root."""
 
 import glob

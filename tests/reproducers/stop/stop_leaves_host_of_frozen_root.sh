@@ -1,5 +1,5 @@
 #!/bin/bash
-# R2: if a successor root is frozen, `stop` returns 0 about 2 s before that root and the daemon that hosts it exit.
+# If a successor root is frozen, `stop` returns 0 about 2 s before that root and the daemon that hosts it exit.
 # With CONTROL=1 the successor is not frozen.
 . "$(dirname "$0")/../support/common.sh"
 timeout 30 "$BANYAN" start --tree test.tree --local-nodes 3 --ppn 1 || exit 2

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""R2: a node loses its packets during `stop`, which must not return while that node's daemon runs.
+"""A node loses its packets during `stop`, which must not return while that node's daemon runs.
 CONTROL=1 drops no packets."""
 
 import os

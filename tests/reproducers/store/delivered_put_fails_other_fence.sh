@@ -1,5 +1,5 @@
 #!/bin/bash
-# F9: a pending fence fails for a dropped put that an earlier fence has delivered to all of its nodes.
+# A pending fence fails for a dropped put that an earlier fence has delivered to all of its nodes.
 # With CONTROL=1 no put is dropped.
 . "$(dirname "$0")/../support/common.sh"
 compile_program delivered_put_fails_other_fence

@@ -1,5 +1,5 @@
 #!/bin/bash
-# F5: of two pending fences over one set, the first succeeds and delivers the only put. The second lacks nothing, but
+# Of two pending fences over one set, the first succeeds and delivers the only put. The second lacks nothing, but
 # fails because a later fence over another set has exceeded the store limit. With CONTROL=1 that fence fits.
 . "$(dirname "$0")/../support/common.sh"
 compile_program delivered_put_fails_pending_fence

@@ -1,5 +1,5 @@
 #!/bin/bash
-# B14, F1: a pending fence succeeds without a put that preceded it, if a later fence of the same rank over another set
+# A pending fence succeeds without a put that preceded it, if a later fence of the same rank over another set
 # exceeds the store limit. Its participants read the replaced value. With CONTROL=1 the later fence fits.
 . "$(dirname "$0")/../support/common.sh"
 compile_program earlier_fence_omits_dropped_put

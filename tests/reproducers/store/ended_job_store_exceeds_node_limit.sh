@@ -1,5 +1,5 @@
 #!/bin/bash
-# F10: an unacknowledged frame keeps an ended job's whole store allocated, outside the node's limit. With consecutive
+# An unacknowledged frame keeps an ended job's whole store allocated, outside the node's limit. With consecutive
 # jobs, a node's stores exceed its memory, and in a real cgroup the kernel kills the daemon. The cgroup is a mock here,
 # so the script measures the stores. With CONTROL=1 each job waits until the previous store is freed.
 . "$(dirname "$0")/../support/mock_cgroup.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# L10: a member that loses a silent node releases its slots at once, but keeps its stores until that node's lease ends.
+# A member that loses a silent node releases its slots at once, but keeps its stores until that node's lease ends.
 # Queued members start on those slots, and their fences fail at the node's limit of 13 MiB, although one table takes
 # 8 MiB and a node runs one member at a time. With CONTROL=1 the daemon crashes, so no lease is awaited.
 . "$(dirname "$0")/../support/mock_cgroup.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# F1: after a refused put, a rank's get of its own key returns BANYAN_OK with the replaced value between banyan_ifence
+# After a refused put, a rank's get of its own key returns BANYAN_OK with the replaced value between banyan_ifence
 # and banyan_wait_fence, before any call has reported the limit. CONTROL=1 omits banyan_ifence.
 . "$(dirname "$0")/../support/common.sh"
 compile_program pending_fence_exposes_old_own_value

@@ -1,5 +1,5 @@
 #!/bin/bash
-# F9: contributions of up to 64 KiB are pushed before the limit is checked, and may take all free space. After such a
+# Contributions of up to 64 KiB are pushed before the limit is checked, and may take all free space. After such a
 # fence is refused, a table of a quarter of the limit fails too. With CONTROL=1 the refused contributions are larger.
 . "$(dirname "$0")/../support/common.sh"
 compile_program pushed_refused_fence

@@ -1,5 +1,5 @@
 #!/bin/bash
-# F15: banyan_put aborts the rank if it cannot allocate its copy of the value.
+# banyan_put aborts the rank if it cannot allocate its copy of the value.
 . "$(dirname "$0")/../support/common.sh"
 compile_program put_aborts_without_memory
 timeout 60 "$BANYAN" run -n 1 ./put_aborts_without_memory >output 2>&1

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""F9: on several machines, an oversized fence whose first contribution is small fills the stores
+"""On several machines, an oversized fence whose first contribution is small fills the stores
 before it is refused. A later fence whose table fits then fails too. With CONTROL=1 all
 contributions are large."""
 

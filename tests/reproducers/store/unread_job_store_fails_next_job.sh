@@ -1,5 +1,5 @@
 #!/bin/bash
-# R8: a job whose ranks have all exited releases its slots but keeps its store while its output is unread. The next job
+# A job whose ranks have all exited releases its slots but keeps its store while its output is unread. The next job
 # starts on those slots, and its fence fails at the node's limit of 20 MiB. CONTROL=1 reads the first job's output.
 . "$(dirname "$0")/../support/mock_cgroup.sh"
 timeout 30 "$BANYAN" start --tree a.tree --local-nodes 2 --ppn 1 || exit 2

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: see docs/known-issues.md.
-# X2, B10: a wrapper runs two MPI programs in sequence, and rank 1's first program is killed. That rank's second program then
+# A wrapper runs two MPI programs in sequence, and rank 1's first program is killed. That rank's second program then
 # waits in MPI_Init while its peers wait in the first program, for ever. CONTROL=1 omits the second program.
 . "$(dirname "$0")/../support/mpi.sh"
 build_mpi_steps "${MPI_LIBRARY:-openmpi}"

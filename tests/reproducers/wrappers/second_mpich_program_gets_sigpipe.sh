@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: see docs/known-issues.md.
-# X1: a wrapper runs two programs of MPICH 4.0 in sequence. The first one's PMI_Finalize shuts down the inherited socket,
+# A wrapper runs two programs of MPICH 4.0 in sequence. The first one's PMI_Finalize shuts down the inherited socket,
 # and the second dies of SIGPIPE in MPI_Init. CONTROL=1 omits the first program.
 . "$(dirname "$0")/../support/mpi.sh"
 build_mpi_steps mpich

@@ -1,5 +1,5 @@
 #!/bin/bash
-# B15: a libbanyan program is killed, and its wrapper runs another command. The fence must fail within 10 s.
+# A libbanyan program is killed, and its wrapper runs another command. The fence must fail within 10 s.
 # CONTROL=1 omits that command.
 source "$(dirname "$0")/../support/common.sh"; compile_program wrapped_crash
 script='./wrapped_crash; sleep 12'; [ "$CONTROL" = 1 ] && script='./wrapped_crash; exit'

@@ -136,8 +136,8 @@ def test_missing_ssh_command(banyan):
 
 
 def test_daemon_refuses_input_that_is_not_a_ticket(banyan):
-    with BANYAN.open("rb") as junk:
-        result = banyan.start_command(BANYAN, "daemon", stdin=junk).wait_for_exit()
+    with BANYAN.open("rb") as invalid_bytes:
+        result = banyan.start_command(BANYAN, "daemon", stdin=invalid_bytes).wait_for_exit()
     assert result.exit_status == 125
     assert "ticket" in result.stderr
 

@@ -97,3 +97,36 @@ Every test still runs in the release build with its limits, and under one saniti
 
 The first whole run after that took 1,470 s for its tests and reserved 44,800 core-seconds, so the 15 minutes are still missed. It has new tests, I had raised 386 recorded loads to those of
 the last green run, and the measured slowdown was above 1.2 for a fifth of the tasks. Its 14 failures had one cause: `HWLOC_COMPONENTS` ([slow-machine.md](slow-machine.md)).
+
+## Where the reserved time goes
+
+Computed from `tests/costs` and the collected tests at 01a0e113, at a slowdown of 1. The 5,025 cases reserve 41,400 core-seconds, or 1,290 s of 32 cores, and use 30% of that.
+Starting pytest 1,840 times adds about 65 s, and the unit tests and simulations most of the rest of the measured 1,470 s. So a better order could gain a few percent at most.
+
+| Tests | Cases | Reserved core-seconds | Used |
+|---|---|---|---|
+| `tests/promises` | 569 | 16,300 | 5,100 |
+| `tests/reproducers` | 530 | 7,200 | 1,900 |
+| `tests/system/mpi` | 1,306 | 6,000 | 1,800 |
+| `tests/system/library` | 383 | 3,800 | 1,500 |
+| `tests/system/resident` | 374 | 2,500 | 800 |
+| `tests/system/jobs` | 584 | 2,100 | 500 |
+| `tests/system/launch` | 283 | 1,500 | 400 |
+| The others | 996 | 1,900 | 600 |
+
+The release build has 24,000, ASan 12,700 and TSan 4,700. Tests of 4 s or more have 78%. There is no large item: `test_scenarios.py` has 14% in 174 cases, and no
+other test function than `test_reproducer` has over 2.3%. **The 15 minutes stay missed.** They need about 20,000 core-seconds, so either half the CPUs for
+tests with deadlines, or almost no system test under a sanitizer. These were examined for waits that test nothing:
+
+| Candidate | Measured | Verdict |
+|---|---|---|
+| Cached bytecode, which `PYTHONDONTWRITEBYTECODE` prevents | 0.43 s per pytest process, 0.38 s with it | Not kept: 7 s of a run |
+| Creating 20 network namespaces | 0.7 s, and 5 ms to close them | Left: about 7% of a promise test |
+| Slurm's teardown of 3 s, in 66 cases | I guessed slurmctld's exit, and killed it: no gain. The time passes until Slurm has completed the job | Reverted. That wait shows that no step is left |
+| The longest waits, such as a rank that is a minute late | 530 core-seconds for that one | They are the tests' limits |
+
+A sample of 241 tests from every directory passed on 2 CPUs in 497 s, beside builds at idle priority.
+
+Beside such builds, at load averages of 400 to 750, 5 of about 7,000 launches of eight `sh` ranks took 4 to 15 s instead of 0.07 s, also with the binary from before the
+splits of [source-layout.md](source-layout.md), and `test_text_and_status_of_a_failure_arrive_every_time` failed once for that reason. The one stall that was caught had five ranks waiting for the lock of a page-cache folio in
+`filemap_fault`, and every daemon idle. A starved holder of that lock is the likely cause. It is one more reason not to build during the tests.

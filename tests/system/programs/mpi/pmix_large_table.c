@@ -61,6 +61,30 @@ static void read_concurrently(void) {
   free(owners);
 }
 
+static void read_group_values(void) {
+  pmix_info_t own_value = {.key = "member", .value = {PMIX_UINT32, {.uint32 = self.rank}}};
+  pmix_data_array_t own_values = {PMIX_INFO, 1, &own_value};
+  const pmix_info_t directives[] = {
+      {.key = PMIX_GROUP_ASSIGN_CONTEXT_ID, .value = {PMIX_BOOL, {.flag = true}}},
+      {.key = PMIX_GROUP_INFO, .value = {PMIX_DATA_ARRAY, {.darray = &own_values}}}};
+  const pmix_proc_t all_ranks = name_process(PMIX_RANK_WILDCARD);
+  pmix_info_t* results = NULL;
+  size_t result_count = 0;
+  CHECK(PMIx_Group_construct("all", &all_ranks, 1, directives, 2, &results, &result_count) ==
+        PMIX_SUCCESS);
+  pmix_info_t qualifier = {.key = PMIX_GROUP_CONTEXT_ID, .flags = PMIX_INFO_QUALIFIER};
+  for (size_t index = 0; index < result_count; ++index) {
+    if (strcmp(results[index].key, qualifier.key) == 0) qualifier.value = results[index].value;
+  }
+  for (pmix_rank_t rank = 0; self.rank % 4 == 3 && rank < rank_count; ++rank) {
+    const pmix_proc_t owner = name_process(rank);
+    pmix_value_t* value = NULL;
+    CHECK(PMIx_Get(&owner, "member", &qualifier, 1, &value) == PMIX_SUCCESS);
+    CHECK(value->data.uint32 == rank);
+    free(value);
+  }
+}
+
 int main(void) {
   CHECK(PMIx_Init(&self, NULL, 0) == PMIX_SUCCESS && sem_init(&completed_gets, 0, 0) == 0);
   rank_count = get_number(PMIX_RANK_WILDCARD, PMIX_JOB_SIZE);
@@ -78,6 +102,7 @@ int main(void) {
   for (pmix_rank_t rank = 0; self.rank % 4 == 2 && rank < rank_count; ++rank) {
     CHECK(get_number(rank, "replaced") == rank);
   }
+  read_group_values();
   run_fence();
   return PMIx_Finalize(NULL, 0) != PMIX_SUCCESS;
 }

@@ -37,4 +37,4 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | Messages and links | [message-fairness](message-fairness.md), [message-latency](message-latency.md), [message-pacing](message-pacing.md), [message-tail](message-tail.md), [slow-links](slow-links.md), [tls-links](tls-links.md), [tls-records](tls-records.md), [unreachable-links](unreachable-links.md) |
 | Fences and the store | [barrier-page](barrier-page.md), [client-library](client-library.md), [collectives](collectives.md), [compression](compression.md), [store-accounting](store-accounting.md), [store-bypass](store-bypass.md), [subset-links](subset-links.md), [table-allocation](table-allocation.md), [table-cost](table-cost.md), [table-folios](table-folios.md), [table-scans](table-scans.md) |
 | Tests and measurements | [where-time-goes](where-time-goes.md), [baseline](baseline.md), [ci-time](ci-time.md), [slow-machine](slow-machine.md), [flaky-reproducers](flaky-reproducers.md), [floor-probe](floor-probe.md), [full-scale-run](full-scale-run.md), [performance-history](performance-history.md) |
-| Reviews and audits | [source-layout](source-layout.md), [design-review](design-review.md), [failure-bound-review](failure-bound-review.md), [fence-store-leads](fence-store-leads.md), [known-bugs-audit](known-bugs-audit.md), [leads](leads.md), [narrowed-promises](narrowed-promises.md), [promise-audit](promise-audit.md), [release-0.3.0-checks](release-0.3.0-checks.md), [removed-mechanisms](removed-mechanisms.md), [review-of-changed-tests](review-of-changed-tests.md), [review-of-child-jobs](review-of-child-jobs.md), [review-of-control-plane](review-of-control-plane.md), [review-of-default-fence](review-of-default-fence.md), [review-of-fence-and-pmix](review-of-fence-and-pmix.md), [review-of-operation](review-of-operation.md), [review-of-overload-and-launch](review-of-overload-and-launch.md), [review-of-process-fixes](review-of-process-fixes.md), [review-of-release-features](review-of-release-features.md), [review-of-release-promises](review-of-release-promises.md), [review-of-settings](review-of-settings.md) |
+| Reviews and audits | [source-layout](source-layout.md), [design-review](design-review.md), [failure-bound-review](failure-bound-review.md), [fence-store-leads](fence-store-leads.md), [known-bugs-audit](known-bugs-audit.md), [leads](leads.md), [narrowed-promises](narrowed-promises.md), [promise-audit](promise-audit.md), [release-0.3.0-checks](release-0.3.0-checks.md), [release-0.4.0-checks](release-0.4.0-checks.md), [removed-mechanisms](removed-mechanisms.md), [review-of-changed-tests](review-of-changed-tests.md), [review-of-child-jobs](review-of-child-jobs.md), [review-of-control-plane](review-of-control-plane.md), [review-of-default-fence](review-of-default-fence.md), [review-of-fence-and-pmix](review-of-fence-and-pmix.md), [review-of-operation](review-of-operation.md), [review-of-overload-and-launch](review-of-overload-and-launch.md), [review-of-process-fixes](review-of-process-fixes.md), [review-of-release-features](review-of-release-features.md), [review-of-release-promises](review-of-release-promises.md), [review-of-settings](review-of-settings.md) |

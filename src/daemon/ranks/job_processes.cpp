@@ -29,9 +29,23 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
   for (const Rank rank : job.local_ranks.to_vector()) ranks_.push_back({.rank = rank});
 }
 
+// The child of a fork that is in progress inherits a process group's SIGSTOP, but the kernel
+// discards an unhandled SIGCONT for it. So that child would stay stopped.
+void JobProcesses::wait_for_suspension() const {
+  constexpr milliseconds kTimeout{500};
+  std::vector<pid_t> pids;
+  for (const LocalRank& local : ranks_) {
+    if (!local.running) continue;
+    const std::vector<pid_t> members = os::list_process_tree(local.running->process.get_pid());
+    pids.insert(pids.end(), members.begin(), members.end());
+  }
+  os::wait_until_stopped(pids, kTimeout);
+}
+
 void JobProcesses::signal_ranks(int signal_number) {
   std::erase(sent_signals_, signal_number);
   sent_signals_.push_back(signal_number);
+  if (signal_number == SIGCONT && is_suspended_) wait_for_suspension();
   if (signal_number == SIGSTOP || signal_number == SIGCONT) {
     is_suspended_ = signal_number == SIGSTOP;
   }

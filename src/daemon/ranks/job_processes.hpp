@@ -153,6 +153,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void report_exit(LocalRank& local, bool may_defer = true);
   void mark_exited(LocalRank& local);
   void end_core_dumps();
+  void wait_for_suspension() const;
   void schedule_termination_poll();
   void poll_session(LocalRank& local, RankInterface interface);
   void end_session(LocalRank& local, RankInterface interface, bool has_successor);

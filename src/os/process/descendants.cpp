@@ -7,11 +7,13 @@
 #include <csignal>
 #include <filesystem>
 #include <sstream>
+#include <thread>
 #include <unordered_set>
 #include <vector>
 
 #include "os/io/io.hpp"
 #include "os/process/process.hpp"
+#include "os/process/process_info.hpp"
 
 namespace banyan::os {
 namespace {
@@ -100,6 +102,19 @@ std::vector<pid_t> list_descendants() {
   std::vector<pid_t> pids = list_process_tree(::getpid());
   pids.erase(pids.begin());
   return pids;
+}
+
+void wait_until_stopped(std::span<const pid_t> pids, std::chrono::milliseconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (const pid_t pid : pids) {
+    for (const pid_t thread_id : list_threads(pid)) {
+      while (std::chrono::steady_clock::now() < deadline) {
+        const char state = read_thread_state(pid, thread_id).letter;
+        if (state != 'R' && state != 'D') break;
+        std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      }
+    }
+  }
 }
 
 void kill_descendants() {

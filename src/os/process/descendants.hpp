@@ -7,8 +7,10 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <cstddef>
 #include <functional>
+#include <span>
 #include <vector>
 
 namespace banyan::os {
@@ -21,6 +23,9 @@ std::vector<pid_t> list_children(pid_t pid);
 std::vector<pid_t> list_descendants();
 // Likewise `pid` and its descendants.
 std::vector<pid_t> list_process_tree(pid_t pid);
+
+// Blocks while a thread of `pids` is running or uninterruptible, for at most `timeout`.
+void wait_until_stopped(std::span<const pid_t> pids, std::chrono::milliseconds timeout);
 
 // Kills and reaps every descendant, including those in other sessions and those forked meanwhile.
 // Makes the caller a subreaper. Blocks until none is left, or for 5 s if one does not respond to

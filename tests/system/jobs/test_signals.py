@@ -4,6 +4,8 @@ import contextlib
 import os
 import random
 import signal
+import subprocess
+import sys
 import time
 
 import psutil
@@ -218,6 +220,32 @@ def test_ranks_of_a_resumed_node_stay_stopped_without_a_lease(banyan):
     wait_until(lambda: rank.status() == psutil.STATUS_STOPPED, "the watchdog stops the rank", 2)
     root.resume()
     finish_ranks(job).assert_success()
+
+
+# Its many mappings make each fork longer than the shortest suspension.
+SLOW_FORK_LOOP = """
+import mmap, os
+mappings = [mmap.mmap(-1, 4096) for _ in range(50000)]
+while os.read(0, 1):
+    os.write(1, b"forking\\n")
+    if os.fork() == 0:
+        os._exit(0)
+    os.wait()
+"""
+
+
+@pytest.mark.release_only
+def test_suspension_within_a_fork_leaves_no_child_stopped(banyan):
+    options = {"stdin": subprocess.PIPE, "start_new_session": False, "process_group": 0}
+    job = banyan.start_job(sys.executable, "-c", SLOW_FORK_LOOP, **options)
+    for index in range(5):
+        os.write(job.process.stdin.fileno(), b"x")
+        job.wait_for_output("forking", index + 1)
+        job.process.send_signal(signal.SIGTSTP)
+        time.sleep(0.005)
+        job.process.send_signal(signal.SIGCONT)
+    job.process.stdin.close()
+    job.wait_for_exit().assert_success()
 
 
 def test_sigcont_right_after_sigtstp_leaves_nothing_stopped(banyan):

@@ -24,7 +24,7 @@ PROMISES = {
     "No false death": ("only_failed_lost", ()),
 }
 # No scenario starts with less than this left of --time-limit-s.
-MAX_SCENARIO_DURATION_S = 50
+MAX_SCENARIO_DURATION_S = 60
 
 
 class VerdictPlugin:

@@ -124,6 +124,26 @@ def test_launch_with_a_dead_host(banyan, network, mock_ssh, tmp_path, command):
     assert not (tmp_path / "records").exists()
 
 
+@pytest.mark.parametrize("cause", ["too_few_spares", "killed_launcher"])
+def test_failed_launch_leaves_no_process(banyan, tmp_path, record_property, cause):
+    faults, timeout_s = ("8,8,40,3s", 10) if cause == "too_few_spares" else ("4,4,40,3s", 60)
+    job = banyan.start_job(
+        *("--local-nodes", NODE_COUNT, "--ppn", 1, "--spare-nodes", 12),
+        *("--launch-timeout", timeout_s, "--spawn-faults", faults),
+        *(PROMISE_LOAD, "--light", "--directory", tmp_path / "records"),
+    )
+    if cause == "killed_launcher":
+        wait_until((tmp_path / "records").exists, "a rank starts", 60)
+        job.process.kill()
+    result = job.wait_for_exit()
+    exit_time = time.time()
+    banyan.assert_no_strays()
+    record_property("checks", ({}, {"end of a failed launch": time.time() - exit_time}, {}))
+    if cause == "too_few_spares":
+        assert result.exit_status == 125, result.stderr
+        assert not (tmp_path / "records").exists()
+
+
 class TableScenario(Scenario):
     """The ranks pass a streamed wireup fence, and read its values once `gate` is closed."""
 
@@ -394,23 +414,3 @@ def test_table_job_outlives_rolling_pauses(start_table_job, scenario_class):
     for thread in threads:
         thread.join()
     scenario.finish_table_job([lost_node])
-
-
-@pytest.mark.parametrize("cause", ["too_few_spares", "killed_launcher"])
-def test_failed_launch_leaves_no_process(banyan, tmp_path, record_property, cause):
-    faults, timeout_s = ("8,8,40,3s", 10) if cause == "too_few_spares" else ("4,4,40,3s", 60)
-    job = banyan.start_job(
-        *("--local-nodes", NODE_COUNT, "--ppn", 1, "--spare-nodes", 12),
-        *("--launch-timeout", timeout_s, "--spawn-faults", faults),
-        *(PROMISE_LOAD, "--light", "--directory", tmp_path / "records"),
-    )
-    if cause == "killed_launcher":
-        wait_until((tmp_path / "records").exists, "a rank starts", 60)
-        job.process.kill()
-    result = job.wait_for_exit()
-    exit_time = time.time()
-    banyan.assert_no_strays()
-    record_property("checks", ({}, {"end of a failed launch": time.time() - exit_time}, {}))
-    if cause == "too_few_spares":
-        assert result.exit_status == 125, result.stderr
-        assert not (tmp_path / "records").exists()

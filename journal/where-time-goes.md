@@ -160,3 +160,8 @@ I ran no floor probe on these VMs; on the last set the limit was 1.42 s. With 75
 | Values verified | 38.89 | 42.19 | 45.80 | 28 / 36 / 16 / 10 / 10 | fetches: 151 ms, 4.0 s | 28 / 35 / 16 / 14 / 7 |
 
 The overloaded launch lost no node. Its log has 167 suspicions and 4 bypasses, where the failed ones had thousands.
+
+## Before the last use of the full rig
+
+The questions for the work rig: do uploads in full packets raise the backup's rate above 220 MB/s, and why did 15,872 x 16 with bad hosts and pauses take three times as long as 16,000 x 8?
+Network namespaces have no tunnel, and on one machine pauses add nothing after the last entry.

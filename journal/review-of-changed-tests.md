@@ -77,3 +77,20 @@ The independent testers of each group of fixes read its changed tests. The other
 | `CompletesAfterTheDeathOfAGatewayAndTreeRoot` starts the repair itself | `TableCompletesOnANodeWhoseGraphNeighboursHaveAllDied` covers the product's call |
 | `power_loss_empties_event_log` waits for the syncing process, so it does not check that `wait` does | Kept: on a busy disk a sync outlasts `wait`'s 0.5 s |
 | `failover_forgets_kill` allows 22 s instead of 17 s for a timeout of 15 s | Kept, before its first run in CI: the bug is an unbounded wait |
+
+## For 0.4.0: from f3a2775f, and `test_default_fence.py` from 6355b8a3
+
+By a tester who wrote none of the changes, by reading. Renames, comments, moved helpers and new cases are not listed. No fault test's time limit, seed or load was relaxed.
+
+| Change | Verdict |
+|---|---|
+| `test_default_fence.py`, f01eb4d6: four reserved CPUs in place of an exclusive machine | As strict: the same 1 s |
+| The same, 4130346a: five larger losses in place of three, a bound of 10 s, no expected failure | Stricter. `every_fourth` loses all holders in both modes, and `test_backup.py` has the deleted case of a job that loses every copy. The loss of exactly 15 holders is gone, but the backup would now answer it |
+| The same, dca589fe: the guard against a complete table applies to every mode | Stricter. The default now streams, so this file no longer loses nodes after a collecting fence |
+| `OverloadCausesFewViewsAndProlongsTheFailureTimeout` | Stricter: four seeds, cold and resident, include the old case |
+| `tools/run_tests.py` no longer sets `HWLOC_COMPONENTS` | As strict. The variable had hidden the tests' synthetic topologies |
+| Two new expected failures: an exit just before its node's loss, and Open MPI's abort after a disconnection | They replace no passing test |
+| Gets past a full store must succeed instead of failing (`test_stream.py`, `stream_test`, `store_limit_schedule_test`, a reproducer) | Stricter, and the behaviour has changed on purpose |
+| Four unchanged tests of `stream_test` on a table that must fit its store | **Weaker by that change:** a get that did not fit had failed, and would now bypass the store unnoticed. They now require that none does. `test_table_that_barely_fits_is_readable` cannot see a bypass, and relies on its unit test |
+| Shared helpers for core files, `stop_job`, the large rank's program and the daemons' peak memory | As strict: the same timeouts, statuses and bounds |
+| `full_size_scenarios.py` | The old scenarios are unchanged. The new ones omit the targets of 1 s and 7 s, and keep the 10 s |

@@ -147,7 +147,11 @@ def run_failing_spawn(run: Run, library: str, policy: str, failure: str, rank: s
     require_condition("spawn", lambda: run.read_events("spawn"))
     if failure.startswith("requester") and policy == "tolerate":
         # The parent's other rank waits for the dead one within its library, which is a known issue.
-        require_condition("child", lambda: len(run.read_events("start")) > 2)
+        (requester,) = (
+            event for event in run.read_events("start") if (event.job, event.rank) == ("parent", 1)
+        )
+        require_condition("death of the requester", lambda: requester.fields[0] not in list_ranks())
+        time.sleep(2)  # The child's ranks may not have started yet.
         has_ended = wait_until(lambda: len(list_ranks()) <= 1, JOB_END_DEADLINE_S)
         run.check_promise("child.failed_spawn_leaves_no_waiter", has_ended, read_stderr(job))
         return

@@ -259,6 +259,7 @@ TEST_F(StreamTest, LaterPutsCannotTakeTheSpaceOfAStreamedTable) {
   run_wireup(1, kNodeCount * (kNodeBytes + 200));
   EXPECT_EQ(cluster_->put_value(0, "large", make_value(0, kNodeBytes)), Status::kLimitExceeded);
   expect_reads(all_ranks_, all_ranks_);
+  EXPECT_EQ(bypass_count_, 0U);
 }
 
 TEST_F(StreamTest, StreamsOverSeveralSetsReserveEachBlockOnce) {
@@ -280,6 +281,7 @@ TEST_F(StreamTest, StreamsOverSeveralSetsReserveEachBlockOnce) {
     }
     EXPECT_EQ(collect_success_count(1s), 3 * all_ranks_.size());
   }
+  EXPECT_EQ(bypass_count_, 0U);
 }
 
 TEST_F(StreamTest, EnteredNodesPreallocateTheirCopiesAndGetsWhileOthersAreLate) {
@@ -746,6 +748,7 @@ TEST_F(StreamTest, FetchedValuesDoNotCountAgainstALaterFence) {
   for (const Rank rank : all_ranks_.to_vector()) put_value(rank, kNodeBytes, "second");
   run_fence(all_ranks_);
   expect_reads(all_ranks_, all_ranks_, "second");
+  EXPECT_EQ(bypass_count_, 0U);
 }
 
 // The early copies, pushes and pulls of the first fence reach every store.
@@ -783,6 +786,7 @@ TEST_F(StreamTest, RefusedFenceLeavesTheWholeLimitToLaterOnes) {
 TEST_F(StreamTest, TableThatBarelyFitsIsReadableEverywhere) {
   run_wireup(1, kNodeCount * (kNodeBytes + 200));
   expect_reads(all_ranks_, all_ranks_);
+  EXPECT_EQ(bypass_count_, 0U);
 }
 
 TEST_F(StreamTest, TablePastTheLimitIsReadable) {

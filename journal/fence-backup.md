@@ -70,6 +70,8 @@ and 64 gateways with 8 contributions of 130 KB each. That is 66.6 MB of values, 
 otherwise repeats a segment. The kernel's first window of 64 KiB allowed none, and also cut the first segments to 32 KiB. Plain TCP, with 8 MB per link, hardly pays for either.
 `net.core.rmem_max` caps the buffer; at the 208 KiB of older kernels the window is still three times the default.
 
+On 250 VMs at 4,000 x 64, two launches each, the launch host received 545 MB instead of 561, and half as many duplicates. Its rate was 265 to 330 MB/s with either version, so the gain there is 3%.
+
 Receipts also went out every 50 ms during a burst. They now wait for the link's last upload to the fence, or 1 s. That was seen in single flows, and not measured by itself.
 
 Wrong guess: that the format wastes bytes. A value of 2,048 bytes takes 2,072 with its header and a short key, and frames and TLS add 0.4%.
@@ -87,8 +89,10 @@ Wrong guess: that the format wastes bytes. A value of 2,048 bytes takes 2,072 wi
 In the last row a gateway's copies exceeded what a refused fence may leave behind, so it pulled nothing before the last entry, not even its own group's contributions. It now pulls those, which are a sixteenth
 (`PausedGatewayDelaysOnlyTheUploadsOfItsGroup`: 252 of 256 contributions are stored during the pause, instead of 63).
 
-By calculation the launch of 19.4 s was not in that state. Against the 6.6 s of 16,000 x 8, I estimate 3 s for the bad hosts, 2 s for pauses that its upload of 2.5 s cannot hide, and 5 s for twice the ranks.
-**About 3 s remain unexplained.**
+The local fence then ended 0.6 s after the last entry.
+
+**The guess was wrong for the VMs.** Repeated on another set, that launch took 20.0 s without pauses and 18.7 s with them. Its gets took 8 to 10 s on machines that lost 35 to 54% of their time to the hypervisor,
+and 3.7 s on the median one. The machines of the spares were among the last too, one of them half idle: each spare reads through the gateway of another machine, and some of those are slow.
 
 ## Work that grows with the job
 
@@ -101,7 +105,8 @@ The fence's code for 64 ranks per node and 33 nodes per machine, in one process 
 | The release, with the stale bits | 0.10 ms | 0.26 ms |
 | A miss | 8 us | 22 us |
 
-With 33 nodes on four cores the first costs 13 ms and the release 2 ms, so neither was changed. A miss takes a further hop at the larger size, and its profile has no loop over nodes or gateways.
+The first precedes the preparation vote, for which the daemons of a VM with 64 nodes used about 7 ms each, and the slowest VM needed 1.2 to 1.5 s. The layout now looks up each node's machine once instead of three times,
+and keeps no set of first nodes. At 16,000 nodes it takes 0.6 instead of 1.4 ms, and 0.9 instead of 2.4 to 3.0 ms with 128 spares in use; 240 layouts were the same as before. The release was left. A miss takes a further hop at the larger size, and its profile has no loop over nodes or gateways.
 `block_ranges` reach the root, 32 bytes per node, while the backup receives. They go down only if the table may fit the stores, and were left.
 The links of all routes open when the job is added, except that of a spare whose gateway has a higher index. That costs one handshake between machines that are already in contact.
 

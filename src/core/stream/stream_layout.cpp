@@ -12,50 +12,57 @@ constexpr uint32_t kMaxGroupNodeCount = 64;
 // Groups of several nodes leave so many gateways that each holds about a quarter of the table.
 constexpr uint32_t kMinGatewayCount = 4 * kHolderCount;
 
-// Returns the first node of each group.
-IndexSet split_into_groups(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node) {
-  const uint32_t max_group_size = std::min(
-      {kMaxGroupRankCount / ranks_per_node, kMaxGroupNodeCount, nodes.size() / kMinGatewayCount});
-  if (max_group_size <= 1) return nodes;
-  const std::vector<NodeIndex> members = nodes.to_vector();
-  std::vector<uint32_t> machines(members.size());
-  std::ranges::transform(members, machines.begin(),
-                         [&](NodeIndex node) { return table.get_machine_index(node); });
+// `machines` has the machine index of each node. Returns whether each is the first of a group.
+std::vector<bool> split_into_groups(const std::vector<uint32_t>& machines,
+                                    uint32_t max_group_size) {
   const auto is_isolated = [&](size_t index) {
     return (index == 0 || machines[index - 1] != machines[index]) &&
            (index + 1 == machines.size() || machines[index + 1] != machines[index]);
   };
   size_t isolated_count = 0;
-  for (size_t index = 0; index < members.size(); ++index) {
+  for (size_t index = 0; index < machines.size(); ++index) {
     if (is_isolated(index)) ++isolated_count;
   }
-  if (2 * isolated_count > members.size()) return nodes;
-  IndexSet first_nodes = IndexSet::from_indexes({members.front()});
-  for (size_t first = 0, index = 1; index < members.size(); ++index) {
+  const bool are_nodes_scattered = 2 * isolated_count > machines.size();
+  std::vector<bool> is_first(machines.size(), are_nodes_scattered);
+  if (are_nodes_scattered) return is_first;
+  is_first.front() = true;
+  for (size_t first = 0, index = 1; index < machines.size(); ++index) {
     const size_t group_size = index - first;
     if (group_size < max_group_size && machines[index] == machines[first]) continue;
     // Spares replace scattered nodes. As gateways, they would overload their few machines.
     if (group_size < 2 * size_t{max_group_size} && is_isolated(index)) continue;
     first = index;
-    first_nodes.insert(members[index]);
+    is_first[index] = true;
   }
-  return first_nodes;
+  return is_first;
 }
 
 // A gateway has a pseudorandom position. At a fixed one, the loss of every fourth node could take
 // all gateways and so all copies.
 std::vector<NodeGroup> select_groups(const NodeTable& table, const IndexSet& nodes,
                                      uint32_t ranks_per_node) {
-  const IndexSet first_nodes = split_into_groups(table, nodes, ranks_per_node);
+  const uint32_t max_group_size = std::min(
+      {kMaxGroupRankCount / ranks_per_node, kMaxGroupNodeCount, nodes.size() / kMinGatewayCount});
+  const std::vector<NodeIndex> members = nodes.to_vector();
   std::vector<NodeGroup> groups;
+  if (max_group_size <= 1) {
+    for (const NodeIndex node : members) groups.push_back({.first_node = node, .gateway = node});
+    return groups;
+  }
+  std::vector<uint32_t> machines(members.size());
+  std::ranges::transform(members, machines.begin(),
+                         [&](NodeIndex node) { return table.get_machine_index(node); });
+  const std::vector<bool> is_first = split_into_groups(machines, max_group_size);
   std::minstd_rand random;
   uint32_t candidate_count = 0;
-  for (const NodeIndex node : nodes.to_vector()) {
-    if (first_nodes.contains(node)) {
+  for (size_t first = 0, index = 0; index < members.size(); ++index) {
+    const NodeIndex node = members[index];
+    if (is_first[index]) {
       groups.push_back({.first_node = node, .gateway = node});
+      first = index;
       candidate_count = 1;
-    } else if (table.get_machine_index(node) == table.get_machine_index(groups.back().first_node) &&
-               random() % ++candidate_count == 0) {
+    } else if (machines[index] == machines[first] && random() % ++candidate_count == 0) {
       groups.back().gateway = node;
     }
   }

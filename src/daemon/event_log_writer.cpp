@@ -21,15 +21,15 @@ constexpr Duration kWriteInterval = 5ms;
 
 }  // namespace
 
-void EventLogWriter::set_hosts(std::vector<std::string> hosts) {
+void EventLogWriter::set_hosts(HostNameTable hosts) {
   const std::lock_guard lock(mutex_);
   hosts_ = std::move(hosts);
 }
 
 void EventLogWriter::set_own_host(NodeIndex node, std::string host) {
   const std::lock_guard lock(mutex_);
-  hosts_.resize(node + 1);
-  hosts_[node] = std::move(host);
+  hosts_.set_node_count(node + 1);
+  hosts_.assign_name(node, hosts_.add_name(std::move(host)));
 }
 
 std::string EventLogWriter::format_omission() const {

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "core/base/event_log.hpp"
+#include "core/base/host_name_table.hpp"
 #include "daemon/event_log_directory.hpp"
 #include "os/io/log_file.hpp"
 
@@ -30,7 +31,7 @@ class EventLogWriter {
       : path_(std::move(path)), is_root_(is_root), is_resident_(is_resident) {}
 
   // Indexed by node.
-  void set_hosts(std::vector<std::string> hosts);
+  void set_hosts(HostNameTable hosts);
   // For a process that does not know the other hosts.
   void set_own_host(NodeIndex node, std::string host);
   // While held, every write fails. A tree that has no tree file yet may share its path with
@@ -66,7 +67,7 @@ class EventLogWriter {
   EventLogDirectory directory_{path_, is_resident_};
   std::mutex mutex_;
   std::condition_variable condition_;
-  std::vector<std::string> hosts_;
+  HostNameTable hosts_;
   std::string queued_lines_;
   std::string backlog_;     // changed only by the file's thread, which reads it without the mutex
   size_t failed_size_ = 0;  // of backlog_

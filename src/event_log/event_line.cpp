@@ -42,11 +42,10 @@ uint64_t get_id(const Json& event, const char* key) {
 
 }  // namespace
 
-std::string format_event_line(const Event& event, std::span<const std::string> hosts,
-                              bool is_substitute) {
+std::string format_event_line(const Event& event, const HostNameTable& hosts, bool is_substitute) {
   std::vector<std::string> event_hosts;
   for (const NodeIndex node : event.nodes.to_vector()) {
-    if (node < hosts.size() && !hosts[node].empty()) event_hosts.push_back(hosts[node]);
+    if (const std::string& host = hosts.get_name(node); !host.empty()) event_hosts.push_back(host);
   }
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   Json line{{"time", format_utc_time(std::chrono::floor<Duration>(now))},

@@ -3,11 +3,11 @@
 
 #include <optional>
 #include <set>
-#include <span>
 #include <string>
 #include <string_view>
 
 #include "core/base/event_log.hpp"
+#include "core/base/host_name_table.hpp"
 
 namespace banyan {
 
@@ -28,8 +28,8 @@ struct EventLine {
   bool is_substitute = false;  // a command has written it, because it did not find the root's line
 };
 
-// With the current time, this process as the source, and a newline. `hosts` is indexed by node.
-std::string format_event_line(const Event& event, std::span<const std::string> hosts,
+// With the current time, this process as the source, and a newline.
+std::string format_event_line(const Event& event, const HostNameTable& hosts,
                               bool is_substitute = false);
 // nullopt for anything else, such as the partial line that a crash or a full disk leaves.
 std::optional<EventLine> parse_event_line(std::string_view line);

@@ -92,10 +92,10 @@ EventLogSync::EventLogSync(const std::string& tree_path)
       directory_(
           ::open(std::filesystem::path(tree_path_).parent_path().c_str(), O_PATH | O_CLOEXEC)) {}
 
-void EventLogSync::set_tree(const TreeFile& tree, std::vector<std::string> hosts) {
+void EventLogSync::set_tree(const TreeFile& tree, const std::vector<std::string>& hosts) {
   original_path_ = tree.original_path;
   first_root_incarnation_ = tree.root.incarnation;
-  hosts_ = std::move(hosts);
+  hosts_ = HostNameTable(hosts);
 }
 
 void EventLogSync::add_submission(JobId job_id, uint64_t submission_id) {

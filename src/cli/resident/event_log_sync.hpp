@@ -12,6 +12,7 @@
 
 #include "cli/resident/tree_file.hpp"
 #include "core/base/event_log.hpp"
+#include "core/base/host_name_table.hpp"
 #include "os/io/file_descriptor.hpp"
 #include "queue_store/queue_directory.hpp"
 #include "wire/launcher_generated.h"
@@ -28,7 +29,7 @@ class EventLogSync {
   explicit EventLogSync(const std::string& tree_path);
 
   // `hosts` is indexed by node.
-  void set_tree(const TreeFile& tree, std::vector<std::string> hosts);
+  void set_tree(const TreeFile& tree, const std::vector<std::string>& hosts);
   void add_submission(JobId job_id, uint64_t submission_id);
   // Ignores a result that no root has decided.
   void add_result(const wire::JobFinishedT& result);
@@ -50,7 +51,7 @@ class EventLogSync {
   os::FileDescriptor directory_;
   std::string original_path_;
   uint64_t first_root_incarnation_ = 0;
-  std::vector<std::string> hosts_;
+  HostNameTable hosts_;
   std::vector<Event> events_;
 };
 

@@ -1,6 +1,7 @@
 // What the ClientService needs from the root.
 #pragma once
 
+#include "core/base/host_name_table.hpp"
 #include "core/root.hpp"
 #include "wire/tree_spec_generated.h"
 
@@ -10,7 +11,7 @@ struct ClientPorts {
   StatusSource collect_status;
   std::function<void(const wire::LogRequestT&, std::function<void(const std::string&)>)>
       read_event_log;
-  std::function<void(const std::vector<std::string>& hosts)> set_event_hosts;
+  std::function<void(const HostNameTable& hosts)> set_event_hosts;
   // These two are for JoinCoordinator, and for the daemons that join.
   std::function<void(const Joins&)> request_joins;
   wire::TreeOptionsT tree_options;

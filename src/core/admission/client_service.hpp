@@ -41,7 +41,7 @@ class ClientService : private LinkHandler {
 
   // TreeNodes and TreeStopper describe these.
   const wire::TreeDescriptionT& get_description() const { return nodes_.get_description(); }
-  const std::vector<std::string>& get_host_names() const { return nodes_.get_host_names(); }
+  const HostNameTable& get_host_names() const { return nodes_.get_host_names(); }
   void complete_status(wire::TreeStatusT& status) const { nodes_.complete_status(status); }
   void stop_tree(std::string_view cause, bool keeps_queue) {
     stopper_.stop_tree(cause, keeps_queue);

@@ -78,7 +78,7 @@ Frame TreeNodes::make_description_frame(bool is_compact) const {
   const IndexSet nodes({0, mesh.get_voter_end()});
   wire::TreeDescriptionT description = description_;
   description.term = view.get_term();
-  description.hosts.assign(get_host_names().begin(), get_host_names().begin() + nodes.size());
+  description.hosts = get_host_names().list_names(nodes.size());
   description.slot_counts = list_slot_counts();
   description.dead_nodes = (view.dead_nodes & nodes).to_wire();
   description.drained_nodes = queue_.get_drained_nodes().to_wire();

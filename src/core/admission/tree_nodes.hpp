@@ -26,7 +26,7 @@ class TreeNodes {
   void complete_status(wire::TreeStatusT& status) const;
   const wire::TreeDescriptionT& get_description() const { return description_; }
   // Indexed by node.
-  const std::vector<std::string>& get_host_names() const { return joins_.get_hosts().get_names(); }
+  const HostNameTable& get_host_names() const { return joins_.get_hosts().get_names(); }
   JoinCoordinator& get_joins() { return joins_; }
 
  private:

@@ -67,6 +67,11 @@ void Prober::update_tree() {
   targets_ = targets_ - dead_nodes;
   for (const NodeIndex child : children_) targets_.insert(child);
   indirect_targets_ = indirect_targets_ - dead_nodes;
+  const IndexSet live_nodes = context_.get_live_nodes();
+  for (SequenceTable* table :
+       {&covering_answers_, &covered_rounds_, &own_rounds_, &direct_rounds_}) {
+    *table = table->select_nodes(live_nodes);
+  }
   sectors_.remove_nodes(dead_nodes);
   sectors_.set_node_count(context_.get_node_count(), dead_nodes);
   std::erase_if(relaying_helpers_, [&](const auto& entry) {

@@ -152,7 +152,7 @@ void JoinCoordinator::propose_admission(const wire::AddNodesT& request) {
 void JoinCoordinator::admit_nodes(const Request& request, NodeIndex first_node) {
   NodeIndex node = first_node;
   for (const auto& daemon : request.message.daemons) {
-    if (hosts_.get_names()[node].empty()) hosts_.add_node(node, *daemon);
+    if (hosts_.get_names().get_name(node).empty()) hosts_.add_node(node, *daemon);
     ++node;
   }
   ports_.on_hosts_named();

@@ -2,6 +2,7 @@
 // description. The others are in one record per host, so a host that keeps returning adds none.
 #pragma once
 
+#include "core/base/host_name_table.hpp"
 #include "core/control/record_store.hpp"
 #include "wire/join_generated.h"
 #include "wire/resident_generated.h"
@@ -13,8 +14,9 @@ class TreeHosts {
   // Loads the records.
   TreeHosts(const Mesh& mesh, RecordStore& records, const wire::TreeDescriptionT& launch);
 
-  // Both are indexed by node. A node's name is empty until add_node.
-  const std::vector<std::string>& get_names() const { return names_; }
+  // A node's name is empty until add_node.
+  const HostNameTable& get_names() const { return names_; }
+  // Indexed by node.
   const std::vector<uint32_t>& get_slot_counts() const { return slot_counts_; }
   IndexSet find_nodes(std::string_view host) const;
   // The dead nodes for which their hosts have since had another one.
@@ -25,11 +27,16 @@ class TreeHosts {
   void add_node(NodeIndex node, const wire::StartedDaemonT& daemon);
 
  private:
+  struct AddedHost {
+    wire::AddedHostT record;
+    HostNameTable::NameIndex name_index = 0;
+  };
+
   const Mesh& mesh_;
   RecordStore& records_;
-  std::vector<std::string> names_;
+  HostNameTable names_;
   std::vector<uint32_t> slot_counts_;
-  std::map<std::string, wire::AddedHostT> added_hosts_;
+  std::map<std::string, AddedHost> added_hosts_;
 };
 
 }  // namespace banyan

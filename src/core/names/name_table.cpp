@@ -10,6 +10,8 @@ using wire::NameStatus;
 
 std::string get_record_key(uint64_t index) { return make_record_key("name/", index); }
 
+std::string get_request_id_key(NodeIndex node) { return make_record_key("named/", node); }
+
 size_t get_size_bytes(const wire::PublishedNameT& name) {
   return name.key.size() + name.value.size() + name.job_name.size();
 }
@@ -63,6 +65,9 @@ NameTable::NameTable(ControlTree& tree, JobTable& job_table) : tree_(tree), job_
   job_table.add_observer(*this);
   tree.reporter.get_dispatcher().add_handler<wire::NameRequestT>(
       [this](NodeIndex origin, const auto& request) { handle_request(origin, request); });
+  tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
+    if (!newly_dead_nodes.empty()) forget_dead_nodes();
+  });
 }
 
 void NameTable::restore_names() {
@@ -82,6 +87,15 @@ void NameTable::restore_names() {
     size_bytes_ += get_size_bytes(name);
     names_.emplace(name.key, name);
   }
+  forget_dead_nodes();
+}
+
+void NameTable::forget_dead_nodes() {
+  std::erase_if(handled_request_ids_, [this](const auto& entry) {
+    if (!tree_.mesh.get_view().dead_nodes.contains(entry.first)) return false;
+    tree_.records.erase_record(get_request_id_key(entry.first));
+    return true;
+  });
 }
 
 bool NameTable::has_rank_ended(JobId job_id, Rank rank) const {
@@ -90,6 +104,7 @@ bool NameTable::has_rank_ended(JobId job_id, Rank rank) const {
 }
 
 void NameTable::handle_request(NodeIndex origin, wire::NameRequestT request) {
+  if (tree_.mesh.get_view().dead_nodes.contains(origin)) return;
   uint64_t& handled_id = handled_request_ids_[origin];
   if (request.request_id <= handled_id || request.caller.node() != origin ||
       has_rank_ended(request.caller.job_id(), request.caller.rank())) {
@@ -97,7 +112,7 @@ void NameTable::handle_request(NodeIndex origin, wire::NameRequestT request) {
   }
   handled_id = request.request_id;
   tree_.records.set_record(
-      make_record_key("named/", origin),
+      get_request_id_key(origin),
       make_frame(wire::HandledNameRequestT{.node = origin, .request_id = request.request_id}));
   if (!try_request(request)) {
     if (request.peer_job_id != 0 && has_rank_ended(request.peer_job_id, request.peer_rank)) {

@@ -42,6 +42,8 @@ class NameTable : private JobObserver {
   void end_ranks(JobId job_id, const std::optional<IndexSet>& ranks);
   bool has_rank_ended(JobId job_id, Rank rank) const;
 
+  // Their requests are ignored from now on, so no id is needed to detect a repetition.
+  void forget_dead_nodes();
   void handle_request(NodeIndex origin, wire::NameRequestT request);
   // These return false if `request` must wait, and otherwise respond.
   bool try_request(const wire::NameRequestT& request);
@@ -66,7 +68,7 @@ class NameTable : private JobObserver {
   std::set<std::string> changed_keys_;  // since the last retry_waiters
   size_t size_bytes_ = 0;
   uint64_t last_index_ = 0;                            // of a name or a waiter
-  std::map<NodeIndex, uint64_t> handled_request_ids_;  // the latest of each node
+  std::map<NodeIndex, uint64_t> handled_request_ids_;  // the latest of each live node
 };
 
 }  // namespace banyan

@@ -210,7 +210,7 @@ void RootDaemon::join_tree(const std::shared_ptr<const NodeTable>& table) {
   watch_slurm_job(spawn_method_);
   process_.scheduler.schedule_task(membership::kFirstLeaseDuration / 2,
                                    [this] { process_.monitor.end_startup(); });
-  process_.event_log.set_hosts(get_host_names());
+  process_.event_log.set_hosts(HostNameTable(get_host_names()));
   log_event(process_.scheduler, "tree_started", process_.mesh->get_all_nodes(),
             "banyan {} has its root on {}", get_version(), asio::ip::host_name());
   if (is_resident_) {
@@ -308,11 +308,13 @@ bool RootDaemon::has_host_names() const {
 }
 
 const std::string& RootDaemon::get_host_name(NodeIndex node) const {
-  return clients_ ? clients_->get_host_names().at(node) : process_.bootstrap->get_host_name(node);
+  return clients_ ? clients_->get_host_names().get_name(node)
+                  : process_.bootstrap->get_host_name(node);
 }
 
 std::vector<std::string> RootDaemon::get_host_names() const {
   std::vector<std::string> hosts;
+  hosts.reserve(process_.mesh->get_all_nodes().size());
   for (const NodeIndex node : process_.mesh->get_all_nodes().to_vector()) {
     hosts.push_back(get_host_name(node));
   }

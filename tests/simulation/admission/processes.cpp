@@ -60,7 +60,11 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
           .is_output_pending = [this](SubmissionId id) { return clients_->is_output_pending(id); },
           .on_job_requeued = [this] { clients_->stop_tree_if_idle(); },
           .write_queue = make_queue_writer(),
-          .get_host_names = [this] { return clients_->get_host_names(); }});
+          .get_host_names =
+              [this] {
+                const HostNameTable& hosts = clients_->get_host_names();
+                return hosts.list_names(hosts.get_node_count());
+              }});
   root_.emplace(join_mesh(table, {}, candidacy),
                 queue_->add_coordinator_ports(
                     {.get_host_name = [](NodeIndex node) { return fmt::format("n{}", node); },

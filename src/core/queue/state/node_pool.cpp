@@ -12,6 +12,11 @@ constexpr uint32_t kDrainFailureCount = 3;
 // Short against the silence after which a node is a suspect.
 constexpr std::chrono::milliseconds kSuspectsLifetime{20};
 
+template <typename Value>
+void erase_nodes(std::map<NodeIndex, Value>& entries, const IndexSet& nodes) {
+  std::erase_if(entries, [&](const auto& entry) { return nodes.contains(entry.first); });
+}
+
 }  // namespace
 
 NodePool::NodePool(ControlTree& tree, DecisionLog& decision_log, const RankLimits& rank_limits,
@@ -202,6 +207,7 @@ void NodePool::remove_job(const JobMap& map) {
 }
 
 void NodePool::limit_load(const IndexSet& nodes, uint32_t max_load) {
+  erase_nodes(load_limits_, tree_.mesh.get_view().dead_nodes);
   for (const NodeIndex node : nodes.to_vector()) {
     uint32_t& limit = load_limits_.try_emplace(node, max_load).first->second;
     limit = std::min(limit, max_load);
@@ -244,11 +250,12 @@ void NodePool::record_failure(JobId job_id, const IndexSet& cause_nodes) {
     failures_.try_emplace(node, FailureSeries{first_attempt_success_count_})
         .first->second.failed_jobs.insert(job_id);
   }
+  erase_nodes(failures_, tree_.mesh.get_view().dead_nodes);
 }
 
 IndexSet NodePool::record_success(JobId job_id, const IndexSet& nodes,
                                   const IndexSet& earlier_cause_nodes) {
-  std::erase_if(failures_, [&](const auto& entry) { return nodes.contains(entry.first); });
+  erase_nodes(failures_, nodes);
   if (earlier_cause_nodes.empty()) ++first_attempt_success_count_;
   const IndexSet live_nodes = get_live_nodes();
   const uint32_t max_drained_count = std::max(live_nodes.size() / kNodesPerBadNode, 1U);

@@ -49,4 +49,42 @@ restart. They now end with the job.
 | Open MPI passes its parameters to the child, including the parent's backing directory | The daemon drops those that it has set |
 | Open MPI 5 aborts with "Socket closed" if a disconnected peer is killed before `MPI_Finalize` | None: it is the library's TCP transport |
 
-**Open.** MPICH and Intel MPI connect without the launcher, so a death does not reach the other job unless it is the parent.
+## Connections that the launcher cannot see
+
+A job of MPICH or Intel MPI waits for ever if a job dies to which it has connected. A default rule would have to end it, and must not end a job that has disconnected.
+**No rule over PMI requests can do both.** Lines are those of MPICH 5.0.2; Intel MPI's source is closed, and it was not traced.
+
+| Call | Source | Request to the launcher |
+|---|---|---|
+| Publish, lookup, unpublish | `src/nameserv/pmi/pmi_nameserv.c`, 38, 53, 61 | One each. All are optional: a port may travel in a file, and `MPI_Comm_join` sends it over the user's socket |
+| Spawn | `src/mpid/ch4/src/ch4_spawn.c`, 61; `ch4_init.c`, 652 | The spawn, and the child's get of the port. banyan already uses both |
+| Open and close a port | `ch4_spawn.c`, 226, 257 | None |
+| Accept, connect | `ch4_spawn.c`, 412, 439 | None. The roots exchange their addresses over the fabric (312, 318) |
+| Disconnect | `ch4_spawn.c`, 474 | None. It only frees the communicator (480) |
+| Finalize | `src/util/mpir_pmi.c`, 203 | Postponed until the process exits |
+
+Nothing in `src/mpi`, `src/mpid` or `src/util` calls `PMI2_Job_Connect` or `PMIx_Connect`, so another PMI version would not help. Nor can a launcher merely tell the survivor:
+`PMI_dead_processes` lists ranks of its own world (`src/mpi/comm/ulfm_impl.c`, 10).
+
+The proof is two runs with one rank per job, over libfabric's TCP provider. The client looks up the port, connects, sends a message, and gets `SIGKILL` 2 s later.
+In the first run the server waits for a second message. In the second both disconnect before the death, and the server computes on. The requests are from `strace`.
+
+| | Connected | Disconnected |
+|---|---|---|
+| Both jobs' first requests | `init`, `get_maxes`, `get_appnum`, `get_my_kvsname`, two gets | the same |
+| The server's others, until the death | `publish_name` | the same |
+| The client's others | `lookup_name` | the same |
+| MPI requires | no hang | that the server is unaffected |
+| The server under banyan | killed by its time limit of 25 s | status 0 |
+| The server under Hydra, with two `mpiexec` and `hydra_nameserver` | killed by the same limit | status 0 |
+
+So any rule treats both runs alike, and is wrong in one. Hydra ends only the process groups of one `mpiexec` (`src/pm/hydra/mpiexec/pmiserv_cb.c`, 186 and 348), which corresponds to an owner and its children.
+
+| Option | Verdict |
+|---|---|
+| A successful lookup connects the two jobs | Wrong in the second run: the crash of one finished client would end an assimilation that serves hundreds. A test now forbids it |
+| The same until the name is unpublished | Wrong in both directions. A server for many clients keeps its name, and one for a single client may unpublish right after its accept |
+| End the server only if it then makes no progress | MPICH polls while it waits, so a wait for the dead client looks like one for the next client, or like computing |
+| Inspect the ranks' sockets | Rejected on paper: an RDMA fabric has none |
+| Intercept the MPI calls with the `LD_AUDIT` module | Not built, and the only option that could be exact. It needs the library's handles for each ABI, its Fortran and `PMPI_` entry points, and a map from ports to jobs. Static programs would stay as they are |
+| The user says which jobs belong together | `wait --any` and `kill` already do that, and are [documented](../docs/mpi.md#connected-jobs-of-mpich-and-intel-mpi) |

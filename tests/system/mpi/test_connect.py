@@ -10,10 +10,14 @@ OPEN_MPI_LIBRARIES = sorted(name for name in ALL_COMPILERS if name.startswith("o
 CLIENTS = [(name, "auto") for name in OPEN_MPI_LIBRARIES] + [("openmpi5", "system")]
 # smcuda in that build crashes if a message arrives during MPI_Init.
 VARIABLES = {"OMPI_MCA_btl": "^smcuda,openib,ofi,uct", "OMPI_MCA_pml": "ob1"}
+OFI_OPTIONS = ["-x", "MPIR_CVAR_CH4_NETMOD=ofi", "-x", "FI_PROVIDER=tcp"]
 
 with_each_client = pytest.mark.parametrize(("program", "client"), CLIENTS, indirect=["program"])
 with_open_mpi_5 = pytest.mark.parametrize(
     ("program", "client"), [("openmpi5", "auto")], indirect=["program"]
+)
+with_mpich_5 = pytest.mark.parametrize(
+    ("program", "client"), [("mpich5", "auto")], indirect=["program"]
 )
 
 
@@ -65,9 +69,9 @@ def test_concurrent_clients_connect_to_one_server(start_job):
     assert get_lines(start_job(["-n", 1], "missing-name")) == []
 
 
-@pytest.mark.parametrize(("program", "client"), [("mpich5", "auto")], indirect=["program"])
+@with_mpich_5
 def test_mpich_finds_a_port_by_its_name(start_job):
-    options = ["-n", 2, "-x", "MPIR_CVAR_CH4_NETMOD=ofi", "-x", "FI_PROVIDER=tcp"]
+    options = ["-n", 2, *OFI_OPTIONS]
     server = start_server(start_job, options, 1)
     assert get_lines(start_job(options, "client")) == describe_side("client", 2, 2)
     assert get_lines(server) == ["published", *describe_side("server", 2, 2)]
@@ -132,6 +136,16 @@ def test_death_after_a_disconnection_ends_no_other_job(start_job):
     client = start_job(["--on-failure=continue", "-n", 2], "client", "crash")
     assert client.wait_for_exit(TIMEOUT_S).exit_status == 137
     assert get_lines(start_job(["-n", 2], "client")) == describe_side("client", 2, 2)
+    server.wait_for_exit(TIMEOUT_S).assert_success()
+
+
+@with_mpich_5
+def test_death_of_a_disconnected_mpich_client_ends_no_other_job(start_job):
+    """The client sends the same PMI requests as one that dies while it is connected."""
+    options = ["-n", 1, *OFI_OPTIONS]
+    server = start_server(start_job, options, 2)
+    assert start_job(options, "client", "early_crash").wait_for_exit(TIMEOUT_S).exit_status == 137
+    assert get_lines(start_job(options, "client")) == describe_side("client", 1, 1)
     server.wait_for_exit(TIMEOUT_S).assert_success()
 
 

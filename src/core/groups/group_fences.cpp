@@ -80,10 +80,7 @@ void GroupFences::enter_fence(JobId job_id, Rank rank, const GroupMembers& membe
   key.sequence = counts.by_rank[rank]++;
   Round& round = find_or_create_round(key, members, tag);
   round.calls[job_id][rank] = std::move(completion);
-  for (GroupValue& value : values) {
-    round.value_bytes[job_id] += value.get_size_bytes();
-    round.subtree_values.push_back(std::move(value));
-  }
+  for (GroupValue& value : values) add_value(round, round.subtree_values, std::move(value));
   if (round.calls[job_id].size() == 1) {
     for (const auto& [member_job_id, ranks] : members) {
       remote_jobs_.watch_job(job_id, member_job_id,
@@ -160,6 +157,14 @@ IndexSet GroupFences::get_entered_ranks(JobId job_id) const {
   return ranks;
 }
 
+void GroupFences::add_value(Round& round, std::vector<GroupValue>& values, GroupValue value) const {
+  for (const auto& [job_id, ranks] : round.members) {
+    if (job_id != value.job_id)
+      round.added_bytes[job_id] += remote_jobs_.count_added_bytes(job_id, value);
+  }
+  values.push_back(std::move(value));
+}
+
 void GroupFences::receive_values(const wire::GroupValuesT& message) {
   const GroupMembers members = decode_members(message.members);
   bool has_local_member = false;
@@ -175,9 +180,9 @@ void GroupFences::receive_values(const wire::GroupValuesT& message) {
   auto& values = message.is_from_parent ? round.parent_values : round.subtree_values;
   for (const auto& value : message.values) {
     if (!members.contains(value->job_id)) continue;
-    values.push_back(
+    add_value(
+        round, values,
         {value->job_id, value->rank, value->key, value->version, Bytes::copy_from(value->value)});
-    round.value_bytes[value->job_id] += values.back().get_size_bytes();
   }
   if (message.is_last && message.is_from_parent) round.has_parent_values = true;
   if (message.is_last && !message.is_from_parent) ++round.finished_child_count;
@@ -231,8 +236,8 @@ GroupFences::TreePosition GroupFences::find_position(const Round& round) const {
 std::optional<JobId> GroupFences::find_full_job(const Round& round) const {
   for (const auto& [job_id, calls] : round.calls) {
     size_t size_bytes = remote_jobs_.get_value_bytes(job_id);
-    for (const auto& [owner_job_id, byte_count] : round.value_bytes) {
-      if (owner_job_id != job_id) size_bytes += byte_count;
+    if (const auto entry = round.added_bytes.find(job_id); entry != round.added_bytes.end()) {
+      size_bytes += entry->second;
     }
     const auto segment = store_.get_segment(job_id);
     const size_t limit_bytes = job_table_.find_job(job_id)->spec.store_limit_bytes;

@@ -45,7 +45,7 @@ class GroupFences : private JobObserver {
     bool has_parent_values = false;
     std::vector<GroupValue> subtree_values;
     std::vector<GroupValue> parent_values;
-    std::map<JobId, size_t> value_bytes;  // of both, by the owner's job
+    std::map<JobId, size_t> added_bytes;  // by both, to the values that each job has of other jobs
     std::map<JobId, IndexSet> nodes;      // of the members; empty until this node's have passed
     Timer retry_timer;
   };
@@ -68,6 +68,7 @@ class GroupFences : private JobObserver {
   void handle_remote_state(JobId job_id, const RemoteJob& remote_job);
   void fail_calls(const VoteKey& key, JobId job_id, Status status,
                   const GroupMembers& lost_members);
+  void add_value(Round& round, std::vector<GroupValue>& values, GroupValue value) const;
   void receive_values(const wire::GroupValuesT& message);
   bool have_local_members_passed(Round& round) const;
   TreePosition find_position(const Round& round) const;

@@ -70,6 +70,15 @@ void RemoteJobs::store_value(JobId job_id, const GroupValue& value) {
   remote_job.value_bytes += value.get_size_bytes();
 }
 
+size_t RemoteJobs::count_added_bytes(JobId job_id, const GroupValue& value) const {
+  const size_t size_bytes = value.get_size_bytes();
+  const RemoteJob* remote_job = find_job(job_id, value.job_id);
+  if (remote_job == nullptr) return size_bytes;
+  const auto entry = remote_job->values.find({value.rank, value.key});
+  if (entry == remote_job->values.end()) return size_bytes;
+  return size_bytes - std::min(size_bytes, entry->second.get_size_bytes());
+}
+
 size_t RemoteJobs::get_value_bytes(JobId job_id) const {
   const auto watcher = watchers_.find(job_id);
   if (watcher == watchers_.end()) return 0;

@@ -58,6 +58,8 @@ class RemoteJobs : private JobObserver {
   const RemoteJob* find_job(JobId job_id, JobId remote_job_id) const;
   // job_id must know the job of `value`.
   void store_value(JobId job_id, const GroupValue& value);
+  // The most by which store_value would raise get_value_bytes. Each fence repeats earlier values.
+  size_t count_added_bytes(JobId job_id, const GroupValue& value) const;
   size_t get_value_bytes(JobId job_id) const;
   // The values of remote_job_id are dropped with its removal, unless store_value is called again.
   void release_values(JobId job_id, JobId remote_job_id);

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Two members pass two fences across their jobs. Member 1 has committed 2.4 MB, once, and --store-limit is 4 MiB.
 # Both must succeed. CONTROL=1 omits the second fence.
 . "$(dirname "$0")/../support/mpi.sh"

@@ -257,5 +257,23 @@ TEST(GroupFenceLimitTest, ValuesOfOtherJobsCountTowardsTheStoreLimit) {
             (std::map<JobId, Status>{{1, Status::kLimitExceeded}, {2, Status::kRanksLost}}));
 }
 
+TEST(GroupFenceLimitTest, RepeatedValueCountsOnce) {
+  test::TreeCluster cluster(2, /*seed=*/0);
+  cluster.start_job(1, {0, 1, 1}, /*store_limit_bytes=*/64 << 10);
+  cluster.start_job(2, {1, 1, 1});
+  const GroupMembers members{{1, IndexSet({0, 1})}, {2, IndexSet({0, 1})}};
+  const Bytes value = Bytes::move_from(std::string(40 << 10, 'x'));
+  std::vector<Status> statuses;  // of job 1
+  for (const char* key : {"first", "first", "second"}) {
+    cluster.get_node(0).group_fences.enter_fence(
+        1, 0, members, /*tag=*/0, {},
+        [&](Status status, const GroupMembers&) { statuses.push_back(status); });
+    cluster.get_node(1).group_fences.enter_fence(2, 0, members, /*tag=*/0, {{2, 0, key, 0, value}},
+                                                 [](Status, const GroupMembers&) {});
+    cluster.run_for(1s);
+  }
+  EXPECT_EQ(statuses, (std::vector{Status::kOk, Status::kOk, Status::kLimitExceeded}));
+}
+
 }  // namespace
 }  // namespace banyan

@@ -150,9 +150,9 @@ void JobContext::detach_rank(Rank rank) {
   if (!earlier_ranks_.contains(rank)) report_abort();
 }
 
-void JobContext::abort_job(int exit_status, std::string reason) {
+void JobContext::abort_job(int exit_status, std::string reason, bool follows_early_death) {
   if (std::exchange(is_aborted_, true)) return;
-  node_.job_runner.abort_job(job_.id, exit_status, std::move(reason));
+  node_.job_runner.abort_job(job_.id, exit_status, std::move(reason), follows_early_death);
 }
 
 // A fence would find these ranks too, but a node's ranks also wait for each other without one:
@@ -177,7 +177,9 @@ void JobContext::check_ended_ranks() {
 void JobContext::report_lost_ranks(const IndexSet& lost_ranks) {
   abort_job(EXIT_FAILURE,
             fmt::format("MPI ranks wait for rank{} {}, which already ended",
-                        lost_ranks.size() == 1 ? "" : "s", lost_ranks.to_short_string()));
+                        lost_ranks.size() == 1 ? "" : "s", lost_ranks.to_short_string()),
+            /*follows_early_death=*/
+            (job_.get_failed_ranks() | job_.dead_local_ranks).contains(lost_ranks));
 }
 
 void JobContext::put_value(Rank rank, std::string_view key, ByteSpan value) {
@@ -244,9 +246,12 @@ void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,
   // A rank that misses the first fence without having failed has not called MPI_Init.
   const bool is_death_after_mpi_init =
       options.follows_mpi_init && !(lost_ranks & job_.get_failed_ranks()).empty();
-  // On one node, MPI_Init may need no barrier.
+  // On one node, MPI_Init may need no barrier. A library that got an error there would abort, and
+  // so fail the parent of a replaceable child.
+  const bool may_omit_barrier =
+      job_.map.get_all_nodes().size() == 1 && !is_replaceable_child(job_.spec);
   const bool is_initialized = is_death_after_mpi_init || !options.is_mpi_library ||
-                              has_completed_fence_ || job_.map.get_all_nodes().size() == 1;
+                              has_completed_fence_ || may_omit_barrier;
   if (status == Status::kOk) {
     has_completed_fence_ = true;
     node_.wait_for_lease();

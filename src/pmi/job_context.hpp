@@ -78,7 +78,7 @@ class JobContext {
     return active_ranks_.contains(rank) || get_initialization_count(rank) == 0;
   }
   // Only the first call has an effect.
-  void abort_job(int exit_status, std::string reason);
+  void abort_job(int exit_status, std::string reason, bool follows_early_death = false);
   // Call it after a change of Job::exited_local_ranks.
   void check_ended_ranks();
   // A local rank has read kParentPortKey, and connects to the parent next.

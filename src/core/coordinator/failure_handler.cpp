@@ -93,6 +93,9 @@ void FailureHandler::handle_failures(NodeIndex origin, const wire::RanksFailedT&
 void FailureHandler::handle_node_error(NodeIndex origin, const wire::AbortJobT& request) {
   JobRun* run = runs_.find_run(request.job_id);
   if (run == nullptr) return;
+  if (request.follows_early_death && is_replaceable_child(run->job.spec) && run->failures.empty()) {
+    run->family.is_withdrawn = true;
+  }
   const wire::FailureT failure = make_failure(origin, request);
   add_node_failure(*run, origin, failure);
   if (run->phase != RunPhase::kEnding && !request.enforces_failure_policy) {

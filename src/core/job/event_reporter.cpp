@@ -38,9 +38,11 @@ void EventReporter::report_failures() {
   report_timer_.start(get_failure_report_interval(job_), [this] { report_failures(); });
 }
 
-void EventReporter::request_abort(int exit_status, std::string reason) {
-  report_event(make_frame(
-      wire::AbortJobT{.job_id = job_.id, .exit_status = exit_status, .reason = std::move(reason)}));
+void EventReporter::request_abort(int exit_status, std::string reason, bool follows_early_death) {
+  report_event(make_frame(wire::AbortJobT{.job_id = job_.id,
+                                          .exit_status = exit_status,
+                                          .reason = std::move(reason),
+                                          .follows_early_death = follows_early_death}));
 }
 
 void EventReporter::report_event(const Frame& event) {

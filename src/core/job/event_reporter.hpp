@@ -26,7 +26,7 @@ class EventReporter {
   void add_failure(wire::RanksFailedT failure);
   // Sends that report now.
   void report_failures();
-  void request_abort(int exit_status, std::string reason);
+  void request_abort(int exit_status, std::string reason, bool follows_early_death = false);
   // `event` is a failure, which repeat_events sends to a new root.
   void report_event(const Frame& event);
   void repeat_events();

@@ -8,6 +8,7 @@
 #include "core/base/index_set.hpp"
 #include "core/base/types.hpp"
 #include "core/job/failure_policy.hpp"
+#include "core/job/job_table.hpp"
 #include "wire/child_job_generated.h"
 #include "wire/job_record_generated.h"
 
@@ -27,6 +28,12 @@ inline bool has_parent_port(const wire::JobSpecT& spec) {
 // Whether the parent of a spawned job goes on when that job is ended, or has no survivor.
 inline bool does_parent_outlive(const wire::JobSpecT& spec) {
   return continues_after_deaths(spec) && !has_parent_port(spec);
+}
+
+// Whether it is no failure of the parent if deaths keep this job's other ranks from starting.
+inline bool is_replaceable_child(const wire::JobSpecT& spec) {
+  return is_spawned(spec) && spec.failure_policy == wire::FailurePolicy::Tolerate &&
+         does_parent_outlive(spec);
 }
 
 struct JobFamily {
@@ -63,7 +70,7 @@ struct JobFamily {
   bool has_surviving_child = false;                // a finished one, for FailurePolicy::Tolerate
   // As a child.
   bool is_claimed = false;                       // the requesting rank has got the SpawnResult
-  bool is_withdrawn = false;                     // the root has ended it before it had a failure
+  bool is_withdrawn = false;                     // it was ended before it had a failure of its own
   std::vector<wire::NodeRankLimit> rank_limits;  // as in SpawnResult; not recorded
 };
 

@@ -328,8 +328,11 @@ void JobRunner::on_file_output_pending(JobId job_id) {
   tree_.reporter.send_report(make_frame(wire::FileOutputPendingT{.job_id = job_id}));
 }
 
-void JobRunner::abort_job(JobId job_id, int exit_status, std::string reason) {
-  if (Run* run = find_run(job_id)) run->events.request_abort(exit_status, std::move(reason));
+void JobRunner::abort_job(JobId job_id, int exit_status, std::string reason,
+                          bool follows_early_death) {
+  if (Run* run = find_run(job_id)) {
+    run->events.request_abort(exit_status, std::move(reason), follows_early_death);
+  }
 }
 
 void JobRunner::on_job_warning(JobId job_id, const std::string& text) {

@@ -49,7 +49,8 @@ class JobRunner : public RankEvents {
   // on_rank_aborted follows after a delay.
   void report_pending_abort(const wire::AbortPendingT& abort);
   // Ends the job whatever its failure policy. The root adds the host to `reason`.
-  void abort_job(JobId job_id, int exit_status, std::string reason);
+  void abort_job(JobId job_id, int exit_status, std::string reason,
+                 bool follows_early_death = false);
 
   void on_rank_initialized(JobId job_id, Rank rank, RankInterface interface) override;
   void on_rank_finalized(JobId job_id, Rank rank, RankInterface interface) override;

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With --with-ft ulfm, one of a child's two ranks is killed before MPI_Init. The parent gets the error, spawns again and
 # finishes. The job must have status 0, so that --retries does not repeat it. CONTROL=1 kills both ranks.
 . "$(dirname "$0")/../support/mpi.sh"

@@ -1,5 +1,7 @@
 """MPI_Comm_spawn with real libraries, also while nodes fail."""
 
+import os
+
 import psutil
 import pytest
 from harness.mpi import ALL_COMPILERS, compile_program
@@ -134,6 +136,32 @@ def test_child_without_mpi_ends_an_open_mpi_parent(mpi, program, policy):
 def test_child_without_mpi_fails_the_spawn_on_all_open_mpi_5_ranks(mpi, program, options):
     job = mpi.start_job(*options.split(), "-n", 2, program, "without-mpi", 1)
     assert job.wait_for_exit(TIMEOUT_S).assert_success().stdout == 2 * "sums=-1,1\n"
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("program", ["openmpi5"], indirect=True)
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_death_in_a_childs_mpi_init_is_tolerated(mpi, program, tmp_path, node_count):
+    # The scenario's first child. Rank 1 is killed in MPI_Init, and rank 0 calls it only then.
+    wrapper = tmp_path / "true"
+    wrapper.write_text(
+        "#!/bin/sh\n"
+        f"cd {tmp_path}\n"
+        'if [ "$BANYAN_RANK" = 0 ]; then\n'
+        "  until [ -e killed ]; do sleep 0.05; done\n"
+        "else\n"
+        "  (sleep 2; touch killed; kill -KILL $$) >/dev/null 2>&1 &\n"
+        "fi\n"
+        f"exec {program} quiet\n"
+    )
+    wrapper.chmod(0o755)
+    options = ["--with-ft=ulfm", f"--local-nodes={node_count}", f"--ppn={4 // node_count}"]
+    options += ["--universe-size=4", "-n", 1]
+    search_path = f"{tmp_path}:{os.environ['PATH']}"
+    job = mpi.start_job(*options, program, "without-mpi", 2, PATH=search_path)
+    result = job.wait_for_exit(TIMEOUT_S).assert_success()
+    assert result.stdout == "sums=-1,1\n"
+    assert "continued without rank 1" in result.stderr
 
 
 @pytest.mark.release_only

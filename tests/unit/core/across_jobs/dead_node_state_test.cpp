@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
-#include ""
 #include "core/join/tree_hosts.hpp"
+#include "core/queue/state/node_pool.hpp"
 #include "tree_cluster.hpp"
 
 namespace banyan {

@@ -61,3 +61,47 @@ The goal was to spawn 64 ranks twice as fast as under the library's own launcher
 **MPICH and Open MPI miss the goal.** The launcher's whole part is the 40 ms of the last row, and the rest is the children's `MPI_Init`. UCX's constructor spins for 0.4 s in each process, and half of MPICH's samples are in
 `sched_yield`. Open MPI's defaults add a `sleep(1)` in its OFI component, and one child then takes 1.70 s. The settings that remove these choose the program's transport, and were rejected as defaults for
 [any launch](mpich-start.md).
+
+### Profile
+
+`perf record -e cpu-clock -F 1000 -g` of the whole launch, with one parent and 64 children on 8 CPUs of a loaded machine:
+
+| Share of the samples | MPICH 5, libfabric's TCP | Open MPI 5, `ob1` | Open MPI 5, defaults |
+|---|---|---|---|
+| All samples, in CPU seconds | 6.6 | 4.8 | 4.8 |
+| banyan's processes | 1.3% | 1.1% | 2.1% |
+| The ranks, in `sched_yield` | 28% | 48% | 39% |
+| Page faults | 16% | 3% | 4% |
+| The dynamic loader | under 4% | 6% | 8% |
+
+### A second design: fork instead of exec
+
+A launcher without any cost would gain 2%, so a second design must shorten the ranks' own start. The guess was that loading the libraries and running their constructors 64 times is most of it.
+A [prototype](not-landed/fork-server.md) does both once per node, and forks the ranks before `main`. Seconds on the same CPUs, alternately; every sum was right:
+
+| Library | `exec` | Fork server | Its own launcher | Own launcher over `exec`; over the fork server |
+|---|---|---|---|---|
+| MPICH 5 | 0.88, 0.81, 0.82, 0.71 | 7.65, 0.79, 0.76, 0.74 | 1.21, 1.66, 1.53, 1.96 | 2.0; 2.1 |
+| Open MPI 5, `ob1` | 0.85, 0.58, 0.58, 0.59 | 0.77, 0.60, 0.57, 0.55 | 1.53, 0.98, 0.90, 0.89 | 1.6; 1.6 |
+| Open MPI 5, defaults | 4.60, 2.88, 1.84, 2.81 | 1.89, 1.79, 1.93, 2.69 | 3.05, 2.59, 2.64, 2.41 | 0.9; 1.4 |
+
+The ratios are of medians. The 7.65 s is unexplained. With Open MPI's defaults both designs take about 1.8 s or about 1 s more, which fits its `sleep(1)`, and four runs cannot tell them apart.
+So the guess was wrong: most of the time comes after `main`, where ranks initialize their transports and poll for each other. The fork server is not landed.
+MPICH's 2.0 is no gain over the 1.15 above: the launcher is the same, and Hydra's ranks lose more when CPUs are fewer. **The goal remains missed.**
+
+## A death in a starting child
+
+With `tolerate`, a child that lost one of two ranks before `MPI_Init` failed its owner, although the parent had spawned again and finished. banyan had ended the other rank, and counted that as the child's failure.
+An independent tester found it. Letting every failure pass that follows a tolerated death was rejected, because it would hide a later `MPI_Abort`. The node now says that its abort follows a death before the first fence, and only such a child
+is withdrawn. On one node, Open MPI had instead got the fence's error and aborted with 14; it is now ended as on several.
+
+## A timeout of `test_ulfm`
+
+That test once timed out under load, and its output was not kept. Its recipe was repeated on 3 CPUs under `tools/steal_cpu_time.py`, with a backtrace of every rank prepared for any run over 25 s. **None failed**, so the cause is unknown.
+
+| Program | Stolen time | Concurrent jobs | Runs | Slowest |
+|---|---|---|---|---|
+| `shrink`, Open MPI's defaults | 40% | 3 | 162 | 2.3 s |
+| `shrink`, `ob1` | 50% | 4 | 472 | 1.6 s |
+| The same, with random ranks stopped for 1 to 80 ms | 20% | 5 | 576 | 1.7 s |
+| `respawn`, defaults | 30% | 2 | 40 | 6.3 s |

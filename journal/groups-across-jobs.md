@@ -19,6 +19,7 @@ announcements are ordered and durable. So the root keeps one record per pair of 
 
 A subtree gets only the values that one of its nodes reads. When a large job spawns one replacement, most nodes thus receive one value.
 All values still pass the tree's top, and every call sends them again, also a disconnection. Sending only changes was not built.
+The limit at first counted such a repeated value twice, so a second fence failed above half of `--store-limit`. An independent tester found that.
 
 `group_fence_test` runs the real protocols in virtual time, with three jobs, random entries, pauses, deaths, lost nodes and new roots, and checks each success
 when a rank sees it. It found a hang in 2 of 24 schedules with two new roots: a job's trim of its own fences retired every ballot of that job with the highest

@@ -159,8 +159,8 @@ IndexSet GroupFences::get_entered_ranks(JobId job_id) const {
 
 void GroupFences::add_value(Round& round, std::vector<GroupValue>& values, GroupValue value) const {
   for (const auto& [job_id, ranks] : round.members) {
-    if (job_id != value.job_id)
-      round.added_bytes[job_id] += remote_jobs_.count_added_bytes(job_id, value);
+    if (job_id == value.job_id) continue;
+    round.added_bytes[job_id] += remote_jobs_.count_added_bytes(job_id, value);
   }
   values.push_back(std::move(value));
 }

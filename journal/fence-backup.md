@@ -89,7 +89,8 @@ Wrong guess: that the format wastes bytes. A value of 2,048 bytes takes 2,072 wi
 In the last row a gateway's copies exceeded what a refused fence may leave behind, so it pulled nothing before the last entry, not even its own group's contributions. It now pulls those, which are a sixteenth
 (`PausedGatewayDelaysOnlyTheUploadsOfItsGroup`: 252 of 256 contributions are stored during the pause, instead of 63).
 
-The local fence then ended 0.6 s after the last entry.
+The local fence then ended 0.6 s after the last entry. One of six such launches failed in all ranks at the fence, and its message was lost. It probably exceeded the limit, which holds 326 contributions:
+adjacent spares become gateways and move holders, so 5% of 200 such layouts give a gateway more, up to 420 instead of 256. In three layouts of the target the most was under 140 instead of 128.
 
 **The guess was wrong for the VMs.** Repeated on another set, that launch took 20.0 s without pauses and 18.7 s with them. Its gets took 8 to 10 s on machines that lost 35 to 54% of their time to the hypervisor,
 and 3.7 s on the median one. The machines of the spares were among the last too, one of them half idle: each spare reads through the gateway of another machine, and some of those are slow.

@@ -76,11 +76,38 @@ A joining node takes omitted nodes for live until its first view, and crashed wh
 | The root in that run | 12,160, 12,360, 13,804, 18,216, 17,308 |
 
 The early growth is the replicated log, which fills its slack of 1 MiB. A dump of node 0's heap after 14,000 nodes had no chunk size with more than 1,600 instances.
-**The root is not flat:** it keeps a name and counters per index, and copies them for `status`, which makes about 0.5 KiB.
+**The root was not flat:** it grew by about 0.5 KiB per index ([later work](#what-the-root-keeps-of-a-dead-node)).
 
 At 283 nodes, with 140 per join, the root even grew by 2.7 KiB per node. Of its heap of 48 MiB, 37 were free: those vectors grow with each join, so they never fit their old chunks.
 The guess that the report sequences of dead nodes pinned the chunks was wrong, since erasing them changed nothing. With `malloc_trim` after a join it grows from 17.0 to 21.6 MB over 8,400 nodes.
 At indexes above 16,384, wireups in both modes, `banyan-traffic`, a failover and a further join were run once, with every value verified.
+
+## What the root keeps of a dead node
+
+heaptrack cannot attach to a static executable. So the root was linked with an `operator new` that counts live bytes per call stack, and compared after 800 and 4,000 added nodes.
+The rows that need jobs were found by reading every container with a node as its key. `dead_node_state_test` failed for those and for the names.
+
+| State | Bytes per node before | After |
+|---|---|---|
+| The host's name, for the tree and again for the event log | 2 x 32, and two allocations if it has over 15 characters | 2 x 4: an index into the names |
+| The prober's four tables of rounds and answers | up to 4 x 16 | 0 |
+| The series of failures and the load limit, if the node had them | 208 | 0 |
+| The id of the node's last name request, with a record that every daemon replicates | a map entry and a record | 0 |
+| Slot, rank and job counts, in five vectors | 20 | 20 |
+| The position of the last announcement that it has handled | 16 | 16 |
+| Its last answer, from which a job waits for its lease | up to 16 | up to 16 |
+
+So 44 to 60 bytes remain, or 4 MB at the limit of 65,536 nodes. The last three rows stay, because dense vectors are on the paths of every admission and announcement, and the lease needs the answer.
+
+| Private memory in KiB, on loaded CPUs | Before | After |
+|---|---|---|
+| The root, every 600 of 3,000 deaths and joins at 20 nodes | 4,376, 5,172, 5,264, 5,440, 5,660 | 4,336, 5,216, 5,100, 5,180, 5,372 |
+| Node 0 in those runs | 1,500, 1,920, 2,036, 2,056, 2,076 | 1,484, 1,884, 2,016, 2,048, 2,072 |
+| The root's anonymous memory when idle, every 1,600 of 8,000 nodes that join 40 at a time | 4,640, 5,112, 5,512, 6,064, 6,552 | 4,932, 5,224, 5,020, 5,520, 6,356 |
+
+**The resident memory is still not flat:** after the log has filled its slack, it grows by about 0.2 KiB per node instead of 0.3, and single samples vary by 300 KiB. The live heap explains a quarter of that.
+`status`, the description and the queue store still expand all names for a moment, and the guess was that those freed pages stay resident. But a second `malloc_trim`, 1 s after each join, gave 4,244, 4,896, 4,896, 5,140 and 5,868 KiB,
+which is the same slope, and was dropped. The rest is unexplained.
 
 ## Exclusions and refusals
 

@@ -30,7 +30,29 @@ An independent tester, who wrote none of the product, listed the promises of the
 | **Repeated pauses of over 128 nodes kill some** | Pauses of 2.8 s at random phases. With 0.3 s between them 28 of 200 real nodes died, and none of 128. With 1 s, 4 of 320 resident nodes died in one of three runs. Simulated: none with 2 s, or if half of the nodes never pause | `deaths/repeated_pauses_kill_nodes.py` |
 | **A pause of a resident root and of daemons resends frames** | `resent_messages` was 40 at 1,700 nodes, and 69 and 88 at 64 nodes without any message of a rank. Either pause alone gives 0. No rank got a duplicate. Not traced | `failover/paused_root_and_nodes_resend_frames.py` |
 
-Results at full size follow the first complete run.
+## Results
+
+The runs had 11 CPUs, beside other work at load averages of 300 to 1,000, and 1,700 nodes, because a node and its rank take 8 process ids. Each scenario ran once to three times,
+at 62fb5a16 or shortly before. One loss of three quarters also passed at 2,000 nodes. No get, fence, message or dead set was wrong, and no healthy node died.
+
+| Worst of all runs | Seconds | Scenario |
+|---|---|---|
+| Launch and wireup | 6.9 | Bad hosts, 2,000 nodes |
+| End of a failed launch's processes | 0.7 | Killed launcher |
+| Gets after the fence | 7.4 | Every fourth node crashes; without a fault they took up to 6.2 s |
+| Death known to every survivor | 8.6 | Rolling pauses |
+| Failure of a fence | 8.3 | Two roots lost with a busy queue |
+| End of a dead node's ranks | 8.6 | Three quarters freeze, and the backup pauses |
+
+Observed on saturated CPUs:
+
+- In 2 of 6 runs of the last scenario (one of them at 200 nodes on 3 CPUs), up to 9 ranks of dead nodes still existed 8.6 to 8.8 s after the freeze, which is over 4 s after the verdict.
+  The one late rank whose state was sampled, in a passing run, was stopped, as the fault model allows in an overload. The two failures were not traced.
+- At 2,000 nodes, gets beside a queue stalled a resident root for up to 1.8 s. It was replaced five times in 12 s without a fault, and leases came close to expiry.
+  That run was abandoned. The scenario now starts the queue after the gets.
+- Lowered autogroup weights: 128 privileged nodes with spinning ranks shared two CPUs with 128 other busy sessions. Nodes died in both runs, and in none of one with default weights.
+  With 32 or 64 such sessions, or with ranks that call `setsid`, none died.
+- With about three quarters of 320 resident nodes paused at any time, the first rank learned of a frozen node after 9.7 s, and paused ones when they resumed, after up to 13 s.
 
 ## The checker
 

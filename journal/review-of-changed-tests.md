@@ -78,7 +78,7 @@ The independent testers of each group of fixes read its changed tests. The other
 | `power_loss_empties_event_log` waits for the syncing process, so it does not check that `wait` does | Kept: on a busy disk a sync outlasts `wait`'s 0.5 s |
 | `failover_forgets_kill` allows 22 s instead of 17 s for a timeout of 15 s | Kept, before its first run in CI: the bug is an unbounded wait |
 
-## For 0.4.0: from f3a2775f, and `test_default_fence.py` from 6355b8a3
+## For 0.4.0: from f3a2775f to c12b9218, and `test_default_fence.py` from 6355b8a3
 
 By a tester who wrote none of the changes, by reading. Renames, comments, moved helpers and new cases are not listed. No fault test's time limit, seed or load was relaxed.
 
@@ -93,4 +93,5 @@ By a tester who wrote none of the changes, by reading. Renames, comments, moved 
 | Gets past a full store must succeed instead of failing (`test_stream.py`, `stream_test`, `store_limit_schedule_test`, a reproducer) | Stricter, and the behaviour has changed on purpose |
 | Four unchanged tests of `stream_test` on a table that must fit its store | **Weaker by that change:** a get that did not fit had failed, and would now bypass the store unnoticed. They now require that none does. `test_table_that_barely_fits_is_readable` cannot see a bypass, and relies on its unit test |
 | Shared helpers for core files, `stop_job`, the large rank's program and the daemons' peak memory | As strict: the same timeouts, statuses and bounds |
+| The reproducers of a death in a starting child and of repeated values across jobs must now pass | Stricter; their bodies are unchanged |
 | `full_size_scenarios.py` | The old scenarios are unchanged. The new ones omit the targets of 1 s and 7 s, and keep the 10 s |

@@ -37,9 +37,10 @@ The **libraries** were Open MPI 4.1 (Debian's and conda-forge's) and 5.0, MPICH 
    The large case has that sleep by default, because one machine stands for 2,000; `fences:auto:2000:0` is the first load.
 4. **MPICH 5 hangs in a reduction over a merged communicator if several nodes have one host name.** So it does under Hydra. With a host name per node it passes.
 
-[Known issues](../docs/known-issues.md) has those that are open.
+Findings 1 and 2 are fixed (fdb25b3e, c0c33f43). Their reproducers pass, and so do 24 further deaths in a starting child. The other two are [known issues](../docs/known-issues.md).
 
-One report was the checker's own mistake: a server whose client dies between two connections rightly waits. It now gets another client, and must serve that or end.
+Two reports in about 700 small runs were the checker's own mistakes. A server whose client dies between two connections rightly waits: it now gets another client, and must serve that or end.
+And the child of a dead requester may be ended before it records its start.
 
 ## The reproducers of the earlier audit
 

@@ -160,6 +160,9 @@ def run_failing_spawn(run: Run, library: str, policy: str, failure: str, rank: s
     detail = f"delay {delay_s} s, status {exit_status}, results {results}: {read_stderr(job)}"
     print(detail)
     run.check_promise("child.failed_spawn_leaves_no_waiter", exit_status is not None, detail)
+    is_child_death = not failure.startswith(("exit_0", "requester"))
+    if library == "openmpi5" and policy != "auto" and is_child_death:
+        run.check_promise("child.death_is_tolerated", exit_status == 0, detail)
     if exit_status is not None:
         run.check_no_rank_remains()
     check_mpi_records(run)

@@ -99,10 +99,8 @@ add_simulation(original_deadline_50002276 --case resident-bound+deadline --seed 
 add_simulation(expected_failure_40000735 --case resident-bound+successors --seed 40000735)
 set_tests_properties(simulation_expected_failure_40000735 PROPERTIES
   SKIP_REGULAR_EXPRESSION "FAILED P2: [^\n]* 9.5 s after")
-# A known issue: a rank crashes 0.1 s before its node, and the result names only the lost nodes.
-add_simulation(expected_failure_520300001 --case stream --seed 520300001)
-set_tests_properties(simulation_expected_failure_520300001 PROPERTIES
-  SKIP_REGULAR_EXPRESSION "FAILED P4: ranks 25 died first")
+# A rank crashes 0.1 s before its node, while a frozen node holds up the vote on that failure.
+add_simulation(regression_520300001 --case stream --seed 520300001)
 # A daemon pauses during `stop`.
 foreach(seed 62000218 62011444 62021774)
   add_simulation(regression_${seed} --case resident-pause --seed ${seed})

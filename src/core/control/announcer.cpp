@@ -116,6 +116,24 @@ void Announcer::announce_frame(const IndexSet& recipients, const Frame& frame,
   send_or_hold_entry(std::move(entry));
 }
 
+LogPosition Announcer::announce_with_receipts(const IndexSet& recipients, const Frame& frame) {
+  ++last_position_.sequence;
+  const Frame envelope = make_envelope(last_position_, recipients, frame);
+  if (observer_) observer_(frame, recipients, envelope);
+  send_or_hold_entry({.position = last_position_,
+                      .recipients = recipients,
+                      .envelope = envelope,
+                      .needs_receipts = true,
+                      .required_batch = first_batch_});
+  return last_position_;
+}
+
+bool Announcer::have_nodes_handled(const IndexSet& nodes, LogPosition position) const {
+  return std::ranges::all_of(nodes.to_vector(), [&](NodeIndex node) {
+    return node < handled_positions_.size() && handled_positions_[node] >= position;
+  });
+}
+
 void Announcer::hold_until_commit(const IndexSet& nodes) {
   send_or_hold_entry({.recipients = nodes, .required_batch = records_.request_commit()});
 }
@@ -130,6 +148,7 @@ void Announcer::send_or_hold_entry(Entry entry) {
   if (!entry.envelope) return;
   forward_envelope(entry.recipients, *entry.envelope);
   record_transmission(entry.recipients, *entry.envelope);
+  if (entry.needs_receipts) receipts_.request_receipts(entry.recipients);
   sent_entries_.push_back(std::move(entry));
 }
 
@@ -216,6 +235,7 @@ void Announcer::resend_entries() {
     const Frame envelope = make_frame(announcement, entry.envelope->payload);
     forward_envelope(nodes, envelope);
     record_transmission(nodes, envelope);
+    if (entry.needs_receipts) receipts_.request_receipts(nodes);
   }
 }
 

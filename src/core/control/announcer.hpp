@@ -32,6 +32,11 @@ class Announcer {
   // Root only.
   void announce_frame(const IndexSet& recipients, const Frame& frame,
                       Durability durability = Durability::kDurable);
+  // Root only: a transient announcement whose receipts are requested at once. Unlike a vote, those
+  // wait for no silent node outside their path. Returns the argument for have_nodes_handled.
+  LogPosition announce_with_receipts(const IndexSet& recipients, const Frame& frame);
+  // Root only: whether the receipts of all `nodes` show the announcement at `position`.
+  bool have_nodes_handled(const IndexSet& nodes, LogPosition position) const;
   // Root only: later announcements to `nodes` wait until the records' updates so far are committed.
   void hold_until_commit(const IndexSet& nodes);
   // Root only: runs `task`, possibly inline, once the updates of the records so far are committed
@@ -67,6 +72,7 @@ class Announcer {
     IndexSet recipients;
     std::optional<Frame> envelope;  // none for hold_until_commit
     bool has_record = false;
+    bool needs_receipts = false;
     BatchNumber required_batch = 0;
     NodeIndex first_pending_node = 0;  // no lower recipient lacks the entry
   };

@@ -71,9 +71,9 @@ void FailureHandler::handle_failures(NodeIndex origin, const wire::RanksFailedT&
   add_node_failure(*run, origin, failure);
   // On one node, the report is its own acknowledgement.
   if (is_first && run->job.map.get_all_nodes().size() > 1) {
-    tree_.announcer.announce_frame(run->job.map.get_all_nodes(),
-                                   make_frame(wire::AcknowledgeFailureT{.job_id = report.job_id}),
-                                   Durability::kTransient);
+    run->acknowledgement_position = tree_.announcer.announce_with_receipts(
+        run->job.map.get_all_nodes(),
+        make_frame(wire::AcknowledgeFailureT{.job_id = report.job_id}));
   }
   if (report.ends_job) {
     if (run->phase != RunPhase::kEnding) run->failures.set_end_trigger(failure);
@@ -158,6 +158,10 @@ void FailureHandler::handle_lost_nodes(JobRun& run, const IndexSet& newly_dead_n
         now - membership::get_failure_timeout(tree_.mesh.get_node_table().is_resident()) +
         membership::kSuspicionTimeout;
     const bool is_silent = ports_.get_unreachable_dead_nodes().contains(new_nodes);
+    if (run.acknowledgement_position &&
+        tree_.announcer.have_nodes_handled(new_nodes, *run.acknowledgement_position)) {
+      run.failures.add_acknowledging_nodes(new_nodes);
+    }
     failures.add_loss(loss, now, ports_.find_last_answer_time(new_nodes),
                       is_silent ? std::optional(silence_time) : std::nullopt);
   }

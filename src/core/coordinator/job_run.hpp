@@ -62,6 +62,8 @@ struct JobRun {
   IndexSet failed_ranks;              // dead ranks, without those that EndJob killed
   bool has_unsaved_failures = false;  // or finished ranks, or warnings
   bool has_pending_abort = false;
+  // Of AcknowledgeFailure.
+  std::optional<LogPosition> acknowledgement_position;
   IndexSet unannounced_dead_ranks;
   IndexSet nodes_with_pending_exit;      // as in RanksFailed
   bool is_end_deferred = false;          // as in the last DeferEnd

@@ -88,7 +88,7 @@ void JobFailures::add_root_failure(wire::FailureT failure, TimePoint time) {
 
 bool JobFailures::add_node_failure(NodeIndex origin, const wire::FailureT& failure,
                                    TimePoint report_time, TimePoint now) {
-  reporting_nodes_.insert(origin);
+  acknowledging_nodes_.insert(origin);
   if (inherited_cause_ && is_same_failure(failure, *inherited_cause_)) {
     repeat_times_.try_emplace(origin, now);
   }
@@ -150,7 +150,7 @@ void JobFailures::add_loss(wire::FailureT failure, TimePoint now,
   first_time_ = std::min(first_time_, now);
   if (last_answer_time) set_min_offset(failure, *last_answer_time);
   // A node's own report of a failure acknowledges the first one too.
-  const bool has_acknowledged = is_acknowledged_ || reporting_nodes_.contains(nodes);
+  const bool has_acknowledged = is_acknowledged_ || acknowledging_nodes_.contains(nodes);
   const TimePoint cutoff_time = std::max(last_answer_time, silence_time).value_or(TimePoint::min());
   losses_.push_back({{std::move(failure), now}, has_acknowledged ? TimePoint::max() : cutoff_time});
 }

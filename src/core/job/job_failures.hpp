@@ -61,6 +61,8 @@ class JobFailures {
                 std::optional<TimePoint> silence_time);
   // Every node that is not lost yet has answered an announcement that followed the first failure.
   void acknowledge_failure() { is_acknowledged_ = true; }
+  // The same for `nodes` alone, since one silent node holds up that vote.
+  void add_acknowledging_nodes(const IndexSet& nodes) { acknowledging_nodes_ |= nodes; }
   // Of the failure for which the root sends EndJob. Later calls have no effect.
   void set_end_trigger(const wire::FailureT& failure);
   void withdraw_time_limit();
@@ -98,7 +100,7 @@ class JobFailures {
   std::vector<Loss> losses_;  // in the order of their declaration
   TimePoint first_time_ = TimePoint::max();
   IndexSet lost_nodes_;
-  IndexSet reporting_nodes_;
+  IndexSet acknowledging_nodes_;
   std::map<std::string, IndexSet> error_nodes_;  // by the text of a NodeError
   // Of each rank, the first failure that has a status. It completes one with kUnknownExitCause.
   std::map<Rank, wire::FailureT> rank_exits_;

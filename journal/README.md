@@ -13,6 +13,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | Suspicion creates bounded work at the root | [mass failure](mass-failure.md), [on VMs](mass-failure-on-vms.md) |
 | Waiting for a CPU counts against nobody; no declaration during a search; every node looks for a relay | [overload and search](overload-and-search.md) |
 | Children, links and views stay bounded when machines starve | [starved machines](starved-machines.md) |
+| Heartbeats report a rank's failure; the root probes relayed and overdue nodes itself | [deaths in an overload](deaths-in-an-overload.md) |
 | Nodes join under new indexes | [node joins](node-joins.md) |
 | A resident tree replicates its decisions and replaces its root | [failover](root-failover.md), [replicated log](replicated-log.md), [queue](job-queue.md), [throughput](job-throughput.md) |
 | Detached jobs are synced to a store, and a resume needs proof that the old tree has ended | [queue store](queue-store.md) |

@@ -36,3 +36,15 @@ The first estimate had counted an update of the job's record for each vote. None
 
 `JobFailoverTest` has a preparation of 2 s and a run of 1,000 s, each with a lead of 100 ms: all 40 cases fail without the series, and pass with it. A failure 1 ms after the `kill` never wins, whichever
 vote is slow. Both scripts pass. What remains is a lead below the best recent round trip plus 50 ms.
+
+## A crash after a rank's failure, beside a frozen node
+
+In `stream`, seed 520300001, a rank crashed, and 0.1 s later ten nodes did. All ten had voted that they had outlived the failure, but a frozen node held up that vote,
+so the root knew nothing about any of them and named their loss.
+
+The root now also asks for the announcement's receipts, which merge for 10 ms per level and wait for no sibling. The vote stays, because it is faster in a healthy tree.
+An extra heartbeat would have served too, but its answers belong to another thread and are timed only by rounds. A node below a silent head gives no receipt until
+the bypass, so its next heartbeat answer still has to stand in.
+
+**Open:** in `random`, seed 630000242, the network drops every packet from 4 ms after the rank's crash, and a node crashes 4 ms after those 3 s. No packet of that node follows the
+rank's crash, so the root sees the same as if the node had crashed first. The code before the change fails this seed too.

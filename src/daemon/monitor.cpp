@@ -77,6 +77,11 @@ void MonitorThread::start_membership(asio::io_context& main_context, ReliableMes
       if (membership_) membership_->send_dial_request(request);
     });
   });
+  mesh.set_rank_failure_handler([this] {
+    post_task([this] {
+      if (membership_) membership_->record_rank_failure();
+    });
+  });
   mesh.add_view_observer([this, &mesh](const IndexSet&) {
     post_task([this, view = mesh.get_view()] {
       if (membership_) membership_->install_view(view);

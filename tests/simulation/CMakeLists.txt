@@ -52,6 +52,9 @@ else()
   add_simulation(400_nodes_blackout --case attached-outage-in-hidden-tree --nodes 400 --seed 56)
   add_simulation(600_nodes_single_relay --case single-relay --nodes 600 --count 4)
   add_simulation(starvation --case starvation --nodes 1000)
+  add_simulation(rank_crash_in_overload --case overload+rank-crash --nodes 600 --seed 3)
+  add_simulation(deaths_in_overload --case overload+rank-crash overload+node-crash overload+freeze
+                 --count 4)
   add_simulation(crash_all_ranks --case crash-all-ranks --nodes 500 --count 2)
   add_simulation(freeze_three_quarters --case freeze-three-quarters --nodes 2000)
   add_simulation(2000_nodes_mass_failure --case mass-failure --nodes 2000 --seed 7 --count 7)
@@ -99,6 +102,19 @@ add_simulation(original_deadline_50002276 --case resident-bound+deadline --seed 
 add_simulation(expected_failure_40000735 --case resident-bound+successors --seed 40000735)
 set_tests_properties(simulation_expected_failure_40000735 PROPERTIES
   SKIP_REGULAR_EXPRESSION "FAILED P2: [^\n]* 9.5 s after")
+# A known issue: the root pauses while an overload prolongs a silent node's timeout.
+add_simulation(expected_failure_overload --case overload+freeze-and-root-pause --seed 16 --nodes 40)
+set_tests_properties(simulation_expected_failure_overload PROPERTIES
+  SKIP_REGULAR_EXPRESSION "FAILED P2: [^\n]* 10 s after")
+# Known issues: with over 128 silent nodes, short gaps between pauses and a new path fault kill nodes.
+add_simulation(expected_failure_short_gaps --case overload+short-gaps --seed 1 --nodes 200)
+add_simulation(expected_failure_single_relay --case overload+single-relay --seed 3 --nodes 400)
+set_tests_properties(simulation_expected_failure_short_gaps simulation_expected_failure_single_relay
+  PROPERTIES SKIP_REGULAR_EXPRESSION "FAILED P4: healthy nodes [0-9]+ were declared dead")
+# A known issue: a rank crashes just before an outage, and a node just after it.
+add_simulation(expected_failure_630000242 --case random --seed 630000242)
+set_tests_properties(simulation_expected_failure_630000242 PROPERTIES
+  SKIP_REGULAR_EXPRESSION "FAILED P4: ranks 5 died first")
 # A rank crashes 0.1 s before its node, while a frozen node holds up the vote on that failure.
 add_simulation(regression_520300001 --case stream --seed 520300001)
 # A daemon pauses during `stop`.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 
 #include "core/topology/view.hpp"
 #include "simulation/scenario.hpp"
@@ -48,6 +49,10 @@ struct GroundTruth {
         deadline = std::max(deadline, outage.end_time + 1s);
       }
     }
+    for (auto [pause, end] = rolling_pause_times.equal_range(node); pause != end; ++pause) {
+      if (pause->second > deadline) break;
+      deadline = std::max(deadline, pause->second + kToleratedOutage + 1s);
+    }
     return deadline;
   }
 
@@ -61,8 +66,10 @@ struct GroundTruth {
 
   std::vector<Failure> failures;  // in order of time; these ranks must be lost
   std::vector<Outage> outages;    // in order of their start; only a root loss overlaps another
-  IndexSet faulty_nodes;          // may be lost
-  IndexSet faulty_ranks;          // may be lost
+  // By node, when each of its RollingPauses began. They extend no other node's deadline.
+  std::multimap<NodeIndex, TimePoint> rolling_pause_times;
+  IndexSet faulty_nodes;  // may be lost
+  IndexSet faulty_ranks;  // may be lost
   IndexSet running_ranks;
   IndexSet finished_ranks;        // exited with status 0
   View newest_view;               // that any process has installed

@@ -25,6 +25,7 @@ enum class FaultKind : uint8_t {
   kResetLinks,
   kDelayPackets,  // all of them, for `duration`
   kKillLauncher,
+  kPauseInTurn,     // each target, again and again for `duration`; see RollingPauses
   kStarveMachines,  // all that have nodes_per_machine nodes, again and again for `duration`
 };
 
@@ -65,6 +66,13 @@ struct Fault {
   IndexSet targets;
   Trigger trigger;
   Duration duration{};
+};
+
+// A node runs for a random time between the gaps, and then pauses for `duration`.
+struct RollingPauses {
+  Duration duration = kToleratedOutage;
+  Duration min_gap = 2s;
+  Duration max_gap = 12s;
 };
 
 struct WorkloadOptions {
@@ -118,6 +126,7 @@ struct Scenario {
   JobPlan job;
   std::vector<JobPlan> other_jobs;
   std::vector<Fault> faults;
+  RollingPauses rolling_pauses;
   // From a failure until every survivor knows of it.
   Duration detection_timeout = 10s;
   // The same, until every fence of the failed ranks has returned.

@@ -11,7 +11,8 @@ ProbeReport ProbeReport::from_wire(const wire::MembershipProbeReport& message,
           .answers = SequenceTable::from_wire(message.answers(), nodes),
           .covering_answers = SequenceTable::from_wire(message.covering_answers(), nodes),
           .refusing_nodes = decode_node_set(message.refusing_nodes(), nodes),
-          .accepting_nodes = decode_node_set(message.accepting_nodes(), nodes)};
+          .accepting_nodes = decode_node_set(message.accepting_nodes(), nodes),
+          .rank_failure_sequence = message.rank_failure_sequence()};
 }
 
 Frame ProbeReport::to_frame(Ballot ballot, Bytes accepted_heartbeat) const {
@@ -22,6 +23,7 @@ Frame ProbeReport::to_frame(Ballot ballot, Bytes accepted_heartbeat) const {
   message.covering_answers = covering_answers.to_wire();
   message.refusing_nodes = encode_node_set(refusing_nodes);
   message.accepting_nodes = encode_node_set(accepting_nodes);
+  message.rank_failure_sequence = rank_failure_sequence;
   return make_frame(message, std::move(accepted_heartbeat));
 }
 
@@ -69,6 +71,8 @@ void ProbeHelper::handle_answer(const wire::MembershipAnswer& answer,
     request.report.responding_nodes.insert(node);
     request.report.answers.merge_table(answers);
     request.report.covering_answers.merge_table(answers.omit_node(node));
+    request.report.rank_failure_sequence =
+        std::max(request.report.rank_failure_sequence, answer.rank_failure_sequence());
     request.accepted_heartbeat.add_heartbeat(accepted_heartbeat);
     resolve_target(link, request, node);
   }

@@ -23,6 +23,8 @@ struct ProbeReport {
   IndexSet refusing_nodes;
   // In a crash check: the silent targets whose kernel has accepted the helper's connection.
   IndexSet accepting_nodes;
+  // The highest of the targets' answers.
+  Sequence rank_failure_sequence = 0;
 };
 
 class ProbeHelper {

@@ -101,12 +101,14 @@ void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
                      take_spread_nodes(refusing_nodes, kMaxTargetCount / 2,
                                        context_.get_node_count(), refusal_cursor_);
   for (const NodeIndex child : children_) targets.insert(child);
+  // A delegate has no path to these either.
+  for (const auto& [node, helper] : find_relays()) targets.insert(node);
   if (const Term term = context_.view.get_term(); term != 0) {
     targets |= IndexSet::from_indexes({get_host_node(term)}) - covered_nodes;
   }
   indirect_targets_ = (targets & targets_) - find_recent_nodes(direct_rounds_) - covered_nodes;
   indirect_targets_ |= refusing_nodes;
-  targets_ = targets - context_.view.dead_nodes;
+  targets_ = (targets | select_overdue_targets(options)) - context_.view.dead_nodes;
   std::erase_if(relaying_helpers_,
                 [&](const auto& entry) { return !indirect_targets_.contains(entry.first); });
   heartbeat_ = HeartbeatSlicer(context_, heartbeat);
@@ -163,6 +165,25 @@ IndexSet Prober::divide_targets(const IndexSet& covered_nodes, const RoundOption
   sectors_.start_round(nodes - linked_targets_, find_possible_delegates());
   return top_targets.size() <= kMaxTargetCount / 2 ? linked_targets_ | top_targets
                                                    : linked_targets_;
+}
+
+// A delegate's pauses add to its targets' own, on both ways. Dials would keep a starved machine
+// silent, so its nodes stay with their delegates.
+IndexSet Prober::select_overdue_targets(const RoundOptions& options) const {
+  if (options.overdue_nodes.empty()) return {};
+  const NodeTable& table = *context_.table;
+  std::map<uint32_t, uint32_t> stale_node_counts;  // by machine index
+  for (const NodeIndex node : options.stale_nodes.to_vector()) {
+    ++stale_node_counts[table.get_machine_index(node)];
+  }
+  stale_node_counts.erase(table.get_machine_index(kRootNode));
+  IndexSet nodes;
+  for (const NodeIndex node : options.overdue_nodes.to_vector()) {
+    if (stale_node_counts[table.get_machine_index(node)] <= PathSearch::kMaxTargetCount) {
+      nodes.insert(node);
+    }
+  }
+  return nodes.size() <= kMaxTargetCount ? nodes : IndexSet();
 }
 
 IndexSet Prober::find_possible_delegates() const {

@@ -32,6 +32,8 @@ class Prober {
     bool keeps_targets = false;
     // Stale nodes then are probably starved, and would delay the probes of a sector.
     bool is_overloaded = false;
+    // In an overload, the stale nodes that are silent for longer than one pause explains.
+    IndexSet overdue_nodes;
   };
 
   Prober(const Context& context, PeerLinks& links);
@@ -82,6 +84,7 @@ class Prober {
   UncoveredNodes find_uncovered_nodes(const RoundOptions& options) const;
   // Returns the uncovered nodes that the root probes itself, and delegates the others.
   IndexSet divide_targets(const IndexSet& covered_nodes, const RoundOptions& options);
+  IndexSet select_overdue_targets(const RoundOptions& options) const;
   IndexSet find_possible_delegates() const;
   void send_probes(const IndexSet& skipped_nodes);
   void update_scan_budget();

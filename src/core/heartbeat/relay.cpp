@@ -37,6 +37,7 @@ void Relay::forward_heartbeat(const Heartbeat& heartbeat, const Frame& frame) {
 
 void Relay::handle_answer(const wire::MembershipAnswer& answer) {
   if (!std::ranges::binary_search(children_, answer.node())) return;
+  record_rank_failure(answer.rank_failure_sequence());
   const IndexSet raised_nodes = answers_.merge_table(
       SequenceTable::from_wire(answer.answers(), {0, context_.get_node_count()}));
   if (answer.sequence() >= sequence_ && std::erase(pending_children_, answer.node()) != 0 &&
@@ -71,6 +72,9 @@ void Relay::send_answer() {
   answer.ballot = ballot_;
   answer.sequence = sequence_;
   answer.answers = answers_.to_wire();
+  if (rank_failure_sequence_ >= sequence_ - get_first_sequence(to_rounds(kDeliveryDeadline))) {
+    answer.rank_failure_sequence = rank_failure_sequence_;
+  }
   const Frame frame = make_frame(answer, accepted_heartbeat_.get_encoding());
   for (auto& [link, upstream] : upstream_links_) {
     if (!std::exchange(upstream.is_answered, true) || upstream.sequence == sequence_) {

@@ -27,6 +27,10 @@ class Relay {
   void handle_heartbeat(LinkId link, const Heartbeat& heartbeat, const Frame& frame,
                         bool is_granted);
   void handle_answer(const wire::MembershipAnswer& answer);
+  // Answers carry the highest `sequence` that this call gets, or a child's answer has.
+  void record_rank_failure(Sequence sequence) {
+    rank_failure_sequence_ = std::max(rank_failure_sequence_, sequence);
+  }
   // In the vote phase: answers carry the newest of the encoded heartbeats that this call gets.
   void add_accepted_heartbeat(const Bytes& encoded_heartbeat) {
     accepted_heartbeat_.add_heartbeat(encoded_heartbeat);
@@ -54,6 +58,7 @@ class Relay {
   std::vector<NodeIndex> children_;
   std::vector<NodeIndex> pending_children_;  // that have not answered sequence_
   SequenceTable answers_;
+  Sequence rank_failure_sequence_ = 0;
   NewestHeartbeat accepted_heartbeat_;
   std::map<LinkId, Upstream> upstream_links_;
   LinkId first_link_ = 0;

@@ -29,6 +29,8 @@ inline constexpr Duration kLeaseDuration = std::chrono::seconds(8);
 inline constexpr Duration kMaxFailureTimeout = kLeaseDuration - kSuspicionTimeout;
 // Replaces kLeaseDuration from a node's commit until its first lease or rank.
 inline constexpr Duration kFirstLeaseDuration = std::chrono::seconds(20);
+// The promise: every survivor knows of a death this long after it.
+inline constexpr Duration kDeliveryDeadline = std::chrono::seconds(10);
 // A bypassed node that has been responsive for this long is restored.
 inline constexpr Duration kRestoreDelay = std::chrono::seconds(15);
 

@@ -34,6 +34,7 @@ void EventReporter::report_failures() {
   if (!unreported_failures_) return;
   unreported_failures_->has_pending_exit = !pending_exit_ranks_.empty();
   report_event(make_frame(*unreported_failures_));
+  tree_.mesh.notify_rank_failure();
   unreported_failures_.reset();
   report_timer_.start(get_failure_report_interval(job_), [this] { report_failures(); });
 }

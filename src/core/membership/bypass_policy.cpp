@@ -41,6 +41,12 @@ void BypassPolicy::record_deaths(const IndexSet& nodes) {
   record_view();
 }
 
+void BypassPolicy::record_rank_failure(Sequence sequence) {
+  if (sequence <= 0 || sequence > state_.sequence) return;
+  delivery_end_round_ =
+      std::max(delivery_end_round_, get_round(sequence) + to_rounds(kDeliveryDeadline));
+}
+
 // The deaths are delivered once the control tree has worked for longer than a failed fence takes.
 void BypassPolicy::update_delivery(const IndexSet& suspects) {
   if (!state_.undelivered_round) return;
@@ -91,12 +97,17 @@ Bypasses BypassPolicy::choose_bypasses(const IndexSet& starting_nodes, bool is_o
   const IndexSet suspects = find_silent_nodes(kSuspicionTimeout);
   update_delivery(suspects);
   const bool is_urgent = is_death_overdue() && urgent_bypass_count_ < kMaxUrgentBypassCount;
-  const IndexSet silent_nodes =
-      find_silent_nodes(is_urgent ? kSuspicionTimeout + kHeartbeatInterval : kBypassTimeout);
+  IndexSet silent_nodes = find_silent_nodes(kBypassTimeout);
+  const bool is_delivering =
+      round < delivery_end_round_ && is_overloaded && silent_nodes.size() > kMaxSilentNodeCount;
+  if (is_urgent || is_delivering) {
+    silent_nodes = find_silent_nodes(kSuspicionTimeout + kHeartbeatInterval);
+  }
   const IndexSet& old_nodes = context_.view.bypassed_nodes;
   bypass_sequences_.raise_nodes(old_nodes & silent_nodes, state_.sequence);
   const bool is_change_due =
-      round >= next_change_round_ && (!is_overloaded || silent_nodes.size() <= kMaxSilentNodeCount);
+      round >= next_change_round_ &&
+      (!is_overloaded || silent_nodes.size() <= kMaxSilentNodeCount || is_delivering);
   if (round < flat_end_round_ || !(is_urgent || is_change_due)) return get_bypasses();
 
   Bypasses bypasses = get_bypasses();

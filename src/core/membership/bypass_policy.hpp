@@ -3,7 +3,8 @@
 // A silent node with a responsive descendant is bypassed, and is restored later. A view restarts
 // all votes and resends all unacknowledged frames, so views that follow faster than the tree can
 // be crossed stop every job. They are therefore up to kBypassTimeout apart, the further the more
-// nodes are silent, and an overloaded tree with many of those gets none.
+// nodes are silent. An overloaded tree with many of those gets none, except for kDeliveryDeadline
+// after a rank's failure, whose report and announcement would wait at each silent head.
 //
 // The exception is an overdue death, that is one older than the failure timeout and possibly
 // undelivered. A bypassed node's replacement can fail too, any number of times, so a bypass then
@@ -32,6 +33,8 @@ class BypassPolicy {
   bool is_death_overdue() const;
   // The root proposes these deaths.
   void record_deaths(const IndexSet& nodes);
+  // From an answer: a rank has failed just before the heartbeat `sequence`. Ignores 0.
+  void record_rank_failure(Sequence sequence);
   // A view restarts whatever the control tree carries.
   void record_view() { disturbance_round_ = get_round(state_.sequence); }
   // Once per round, for the next view. `starting_nodes` do not count as silent.
@@ -50,7 +53,8 @@ class BypassPolicy {
   const Context& context_;
   Heartbeat& state_;
   Round disturbance_round_ = 0;
-  Round next_change_round_ = 0;  // unless a death is overdue
+  Round next_change_round_ = 0;   // unless a death is overdue
+  Round delivery_end_round_ = 0;  // the deadline of the newest rank's failure
   Round flat_end_round_ = 0;
   uint32_t overdue_bypass_count_ = 0;
   uint32_t urgent_bypass_count_ = 0;  // since the last declaration

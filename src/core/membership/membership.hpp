@@ -77,6 +77,9 @@ class Membership {
   // On a node. Drops `request` unless the next heartbeat shows its node and destination responsive,
   // so that failures and outages cause no requests.
   virtual void send_dial_request(const wire::MeshDialRequestT& /*request*/) {}
+  // On a node: it has reported a rank's failure. Its answers tell the root that the control tree
+  // must work (BypassPolicy), since the report itself may wait at a silent node.
+  virtual void record_rank_failure() {}
 };
 
 }  // namespace banyan

@@ -134,6 +134,9 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
   if (is_new) {
     path_search_.handle_heartbeat(heartbeat, context_.get_time() - relay.get_heartbeat_time());
   }
+  if (is_new && heartbeat.phase == Phase::kElected && std::exchange(has_new_rank_failure_, false)) {
+    relay.record_rank_failure(heartbeat.sequence);
+  }
   relay.handle_heartbeat(link, heartbeat, frame, is_granted);
   if (!is_new || heartbeat.phase == Phase::kPreVote) return;
 

@@ -22,6 +22,7 @@ class NodeMembership final : public Membership {
   void install_view(const View& view) override { adopt_view(view); }
   void end_startup() override;
   void send_dial_request(const wire::MeshDialRequestT& request) override;
+  void record_rank_failure() override { has_new_rank_failure_ = true; }
 
  private:
   void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
@@ -69,7 +70,8 @@ class NodeMembership final : public Membership {
   failover::RootCrashCheck crash_check_;
   failover::SuccessorSearch search_;
   bool is_fenced_out_ = false;
-  TimePoint root_time_;  // of the last heartbeat from the promised term
+  bool has_new_rank_failure_ = false;  // since the last heartbeat
+  TimePoint root_time_;                // of the last heartbeat from the promised term
   TimePoint outage_end_time_ = TimePoint::min();
   std::vector<wire::MeshDialRequestT> dial_requests_;           // until the next heartbeat
   std::map<NodeIndex, std::set<NodeIndex>> refusal_reporters_;  // by node, until they are sent

@@ -111,11 +111,15 @@ void RootMembership::record_confirmation(const IndexSet& nodes, TimePoint reques
 }
 
 void RootMembership::start_round() {
+  const IndexSet overdue_nodes =
+      is_overloaded() ? stale_nodes_ & find_silent_nodes(kMaxOutage + kSuspicionTimeout)
+                      : IndexSet();
   prober_.start_round(make_heartbeat(), {.stale_nodes = stale_nodes_,
                                          .starting_nodes = get_starting_nodes(),
                                          .is_urgent = bypass_policy_.is_death_overdue(),
                                          .keeps_targets = !state_.is_view_published(),
-                                         .is_overloaded = is_overloaded()});
+                                         .is_overloaded = is_overloaded(),
+                                         .overdue_nodes = overdue_nodes});
   schedule_round();
 }
 
@@ -392,6 +396,7 @@ void RootMembership::handle_answer(NodeIndex peer, const wire::MembershipAnswer&
   const auto answers = SequenceTable::from_wire(answer.answers(), {0, context_.get_node_count()});
   if (peer != answer.node() || !is_current(answer.ballot(), answers)) return;
   prober_.record_answer(peer, answers);
+  bypass_policy_.record_rank_failure(answer.rank_failure_sequence());
   // A node that withholds its vote still hears another root, and so do its descendants.
   if (answers.find_sequence(peer) < answer.sequence()) prober_.delay_search();
   record_answers(peer, answers, payload);
@@ -403,6 +408,7 @@ void RootMembership::handle_probe_report(NodeIndex helper,
   const auto report = ProbeReport::from_wire(message, context_.get_node_count());
   if (is_current(message.ballot(), report.answers)) {
     prober_.record_report(helper, report);
+    bypass_policy_.record_rank_failure(report.rank_failure_sequence);
     if (!report.responding_nodes.empty()) record_answers(helper, report.answers, payload);
   }
   handle_refusals(report.refusing_nodes, helper);

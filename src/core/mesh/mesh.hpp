@@ -65,6 +65,12 @@ class Mesh {
     fenced_out_handler_ = std::move(handler);
   }
 
+  // Calls Membership::record_rank_failure, through `handler`.
+  void notify_rank_failure() const { rank_failure_handler_(); }
+  void set_rank_failure_handler(std::function<void()> handler) {
+    rank_failure_handler_ = std::move(handler);
+  }
+
   Dispatcher<const Sender&>& get_dispatcher() { return dispatcher_; }
   Scheduler& get_scheduler() const { return scheduler_; }
   // The reference stays valid when a view adds nodes.
@@ -107,6 +113,7 @@ class Mesh {
   Dispatcher<const Sender&> dispatcher_;
   std::vector<ViewObserver> view_observers_;
   std::function<void()> fenced_out_handler_;
+  std::function<void()> rank_failure_handler_ = [] {};
   std::optional<IndexSet> reconnected_peers_;
 };
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 # Known issue: see docs/known-issues.md.
 # CPUs: 2
-"""One host of 40 reaches only one other host, which relays for it. Then 150 of the 320 daemons
-freeze, on neither of those hosts. Only they may die. CONTROL=1 freezes 20 daemons."""
+"""One host of 40 reaches only one other host. At the same time 150 of the 320 daemons freeze,
+on neither of those hosts. Only they may die. CONTROL=1 lets the root find the relay first."""
 
 import json
 import random
@@ -17,7 +17,8 @@ from cluster import IS_CONTROL, LOGIN, Cluster, read_file, run_case, send_signal
 
 HOST_COUNT, NODES_PER_HOST = 40, 8
 ISOLATED_HOST, RELAY_HOST = 39, 22
-FROZEN_NODE_COUNT = 20 if IS_CONTROL else 150
+FROZEN_NODE_COUNT = 150
+RELAY_SEARCH_TIME_S = 8 if IS_CONTROL else 0
 
 
 def count_dead_nodes():
@@ -34,10 +35,10 @@ def find_bug():
     cluster.start_banyan(LOGIN, "job", "run", *cluster.host_options, *options, *program)
     assert wait_until(lambda: len(read_file("job.out")) == HOST_COUNT * NODES_PER_HOST, 60)
     other_hosts = cluster.get_others([ISOLATED_HOST, RELAY_HOST])
-    cluster.drop_packets([ISOLATED_HOST], other_hosts)
-    time.sleep(8)
-    assert count_dead_nodes() == 0, "the root has found no relay"
     daemon_pids = sorted(cluster.find_processes("daemon", other_hosts))
+    cluster.drop_packets([ISOLATED_HOST], other_hosts)
+    time.sleep(RELAY_SEARCH_TIME_S)
+    assert count_dead_nodes() == 0, "the root has found no relay"
     send_signal(random.Random(1).sample(daemon_pids, FROZEN_NODE_COUNT), signal.SIGSTOP)
     time.sleep(12)
     print(f"{count_dead_nodes()} nodes are dead, expected {FROZEN_NODE_COUNT}")

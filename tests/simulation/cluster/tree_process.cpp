@@ -95,6 +95,11 @@ Mesh& TreeProcess::join_mesh(const std::shared_ptr<const NodeTable>& table,
       if (membership_) membership_->send_dial_request(request);
     });
   });
+  mesh_->set_rank_failure_handler([this] {
+    monitor_loop_.schedule_task({}, [this] {
+      if (membership_) membership_->record_rank_failure();
+    });
+  });
   mesh_->add_view_observer([this](const IndexSet&) {
     record_view(mesh_->get_view());
     monitor_loop_.schedule_task({}, [this, view = mesh_->get_view()] {
@@ -120,6 +125,10 @@ void TreeProcess::record_view(const View& view) {
         view.dead_nodes.to_string(), view.bypassed_nodes.to_string(), view.is_flat ? ", flat" : "");
     if (view.get_term() != context_.truth.newest_view.get_term()) ++context_.result.failover_count;
     for (Context& job : context_.jobs) job.truth.newest_view = view;
+  }
+  if (self_ != kRootNode && self_ >= mesh_->get_voter_end() &&
+      !mesh_->get_control_tree().get_children(self_).empty()) {
+    report_violation("join: the joining node {} is a head in view {:x}", self_, view.epoch);
   }
   context_.notify_all_jobs(&Observer::on_view_installed, self_, view);
 }

@@ -29,6 +29,7 @@ std::string describe_fault(const Fault& fault) {
                               "reset the links of",
                               "delay packets",
                               "kill the launcher",
+                              "pause in turn",
                               "starve the machines"};
   static_assert(kNames.size() == static_cast<size_t>(kStarveMachines) + 1);
   return fmt::format("{} {{{}}}{}, duration {:g} s", kNames.at(static_cast<size_t>(fault.kind)),
@@ -133,6 +134,14 @@ void FaultInjector::apply_fault(const Fault& fault) {
     case kKillLauncher:
       cluster_.get_root().close_launcher_socket();
       return;
+    case kPauseInTurn:
+      for (const NodeIndex node : fault.targets.to_vector()) {
+        const RollingPauses& pauses = context_.scenario.rolling_pauses;
+        schedule_pause(node,
+                       context_.network.draw_duration(std::max(pauses.max_gap, pauses.duration)),
+                       context_.get_time() + fault.duration);
+      }
+      return;
     case kStarveMachines:
       for (NodeIndex node = 0; node < context_.scenario.node_count;
            node += context_.scenario.nodes_per_machine) {
@@ -141,6 +150,22 @@ void FaultInjector::apply_fault(const Fault& fault) {
       }
       return;
   }
+}
+
+void FaultInjector::schedule_pause(NodeIndex node, Duration delay, TimePoint end_time) {
+  if (context_.get_time() + delay >= end_time) return;
+  context_.get_scheduler().schedule_task(delay, [=, this] {
+    if (context_.truth.faulty_nodes.contains(node) || context_.find_end_time()) return;
+    const auto& [duration, min_gap, max_gap] = context_.scenario.rolling_pauses;
+    for (Context& job : context_.jobs) {
+      job.truth.rolling_pause_times.emplace(node, context_.get_time());
+    }
+    for (DaemonProcess* daemon : cluster_.find_daemons(node)) {
+      daemon->get_process().pause_for(duration);
+    }
+    schedule_pause(node, duration + min_gap + context_.network.draw_duration(max_gap - min_gap),
+                   end_time);
+  });
 }
 
 void FaultInjector::schedule_starvation(uint32_t machine_index, TimePoint end_time) {

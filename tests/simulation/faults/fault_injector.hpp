@@ -27,6 +27,7 @@ class FaultInjector {
   void record_root_loss(const IndexSet& roots);
   void start_outage(const Fault& fault);
   void suspend_targets(const Fault& fault);
+  void schedule_pause(NodeIndex node, Duration delay, TimePoint end_time);
   void schedule_starvation(uint32_t machine_index, TimePoint end_time);
   void schedule_recovery(const Fault& fault);
   IndexSet get_process_indexes(const IndexSet& nodes);

@@ -71,6 +71,52 @@ void add_rolling_starvation(Builder& builder) {
   scenario.faults.push_back({.kind = kStarveMachines, .duration = 15s});
 }
 
+// Pauses of 3 s on all nodes but the returned leaf make the tree overloaded. The next fault follows
+// 6 to 8 s later, while all ranks but one wait in a fence.
+NodeIndex add_rolling_pauses(Builder& builder) {
+  Scenario& scenario = builder.scenario;
+  scenario.node_count = std::max(scenario.node_count, 40U);
+  scenario.radix = scenario.radix == 2 ? 4 : 8;
+  scenario.ranks_per_node = 2;
+  scenario.workload = {.round_count = 1,
+                       .max_subset_count = 0,
+                       .has_only_puts = true,
+                       .max_compute_time = 300ms,
+                       .late_rank_delay = 20s};
+  scenario.rolling_pauses.max_gap = 6s;
+  const NodeIndex leaf = builder.draw_path().front();
+  scenario.faults.push_back({.kind = kPauseInTurn,
+                             .targets = builder.get_all_nodes() - IndexSet::from_indexes({leaf}),
+                             .duration = 20s});
+  return leaf;
+}
+
+Trigger draw_time_in_overload(Builder& builder) {
+  return {.delay = 6s + builder.random.draw_duration(2s)};
+}
+
+void add_rank_crash_in_overload(Builder& builder) {
+  const NodeIndex leaf = add_rolling_pauses(builder);
+  const Rank rank = builder.scenario.get_ranks(leaf).first;
+  builder.add_fault(kCrashRank, IndexSet::from_indexes({rank}), draw_time_in_overload(builder));
+}
+
+void add_node_failure_in_overload(Builder& builder, FaultKind kind) {
+  const NodeIndex leaf = add_rolling_pauses(builder);
+  builder.add_fault(kind, IndexSet::from_indexes({leaf}), draw_time_in_overload(builder));
+}
+
+// A node is left with one path just as a third of the others pause.
+void add_path_fault_in_mass_pause(Builder& builder) {
+  Scenario& scenario = builder.scenario;
+  scenario.node_count = std::max(scenario.node_count, 3U);
+  scenario.workload.late_rank_delay = 12s;
+  const IndexSet nodes = builder.draw_nodes(2);
+  builder.add_fault(kSingleRelay, nodes, Trigger{.delay = 1s});
+  builder.add_fault(kPause, builder.draw_nodes(scenario.node_count / 3) - nodes,
+                    Trigger{.delay = 1s});
+}
+
 }  // namespace
 
 std::map<std::string, Case> make_mass_failure_cases() {
@@ -99,6 +145,24 @@ std::map<std::string, Case> make_mass_failure_cases() {
     builder.scenario.max_link_count = 1024;
   };
   cases["starvation"] = add_rolling_starvation;
+  cases["overload+rank-crash"] = add_rank_crash_in_overload;
+  cases["overload+node-crash"] = [](Builder& builder) {
+    add_node_failure_in_overload(builder, kCrash);
+  };
+  cases["overload+freeze"] = [](Builder& builder) {
+    add_node_failure_in_overload(builder, kFreeze);
+  };
+  cases["overload+freeze-and-root-pause"] = [](Builder& builder) {
+    add_node_failure_in_overload(builder, kFreeze);
+    // A node must answer a heartbeat between two pauses.
+    builder.scenario.rolling_pauses = {.min_gap = 4s, .max_gap = 6s};
+    builder.add_fault(kPause, select_root(builder), builder.draw_following_trigger(7500ms));
+  };
+  cases["overload+short-gaps"] = [](Builder& builder) {
+    add_rolling_pauses(builder);
+    builder.scenario.rolling_pauses = {.min_gap = 300ms, .max_gap = 500ms};
+  };
+  cases["overload+single-relay"] = add_path_fault_in_mass_pause;
   cases["single-relay"] = [](Builder& builder) {
     if (builder.scenario.node_count >= 2) builder.add_fault(kSingleRelay, builder.draw_nodes(2));
   };

@@ -101,6 +101,48 @@ TEST_P(ResidentMembershipTest, OverloadCausesFewViewsAndProlongsTheFailureTimeou
   }
 }
 
+TEST(OverloadedTreeTest, GetsViewsOnlyUntilTheDeadlineOfARankFailure) {
+  constexpr NodeIndex kLastNode = 1200;
+  MembershipCluster cluster(kLastNode + 1, 8, /*seed=*/0);
+  cluster.start_all();
+  pause_nodes_in_turn(cluster, kLastNode, 20s);
+  cluster.run_for(6s);
+  const uint64_t first_epoch = cluster.get_view().epoch;
+  cluster.get_member(kLastNode).membership->record_rank_failure();
+  cluster.run_for(membership::kDeliveryDeadline + 1s);
+  const uint64_t last_epoch = cluster.get_view().epoch;
+  EXPECT_GE(last_epoch - first_epoch, 5);
+  EXPECT_LE(last_epoch - first_epoch, 9);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_view().epoch, last_epoch);
+  expect_no_death(cluster);
+}
+
+// The delegates pause too.
+TEST_P(ResidentMembershipTest, RepeatedPausesOfAllNodesCauseNoTimeout) {
+  constexpr uint32_t kNodeCount = 200;
+  constexpr Duration kPeriod = 3100ms;
+  MembershipCluster cluster(kNodeCount, 8, GetParam());
+  cluster.start_all();
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    for (Duration delay = cluster.get_network().draw_duration(kPeriod); delay < 20s;
+         delay += kPeriod) {
+      cluster.get_network().get_scheduler().schedule_task(
+          delay, [&cluster, node] { cluster.get_process(node).pause_for(2800ms); });
+    }
+  }
+  cluster.run_for(30s);
+  // A known issue: a lease can still end before its renewal has passed the delegate.
+  for (const NodeIndex node : cluster.get_view().dead_nodes.to_vector()) {
+    EXPECT_EQ(cluster.get_member(node).fencing_reason, FencingReason::kLeaseExpired) << node;
+  }
+  EXPECT_LE(cluster.get_view().dead_nodes.size(), 1);
+  // An overload counts as a wait for a CPU, which the cluster does not know of.
+  for (const std::string& violation : cluster.get_violations()) {
+    EXPECT_TRUE(violation.ends_with("its lease was extended after it had expired")) << violation;
+  }
+}
+
 TEST_P(ResidentMembershipTest, OverloadOfAllProcessesCausesNoDeath) {
   for (const bool is_resident : {false, true}) {
     for (const Duration max_wait_time : {300ms, 1000ms, 2000ms, 4000ms}) {
@@ -209,6 +251,38 @@ TEST_P(ResidentMembershipTest, NodeThatOneOfManyReachesSurvivesPausesOfOthers) {
       cluster.run_for(membership::kHeartbeatInterval);
     }
     expect_no_death(cluster);
+  }
+}
+
+TEST_P(ResidentMembershipTest, RelayedNodeSurvivesWhileOtherNodesAreDelegated) {
+  constexpr uint32_t kNodeCount = 400;
+  constexpr NodeIndex kRelayNode = 301;
+  for (const bool is_resident : {false, true}) {
+    MembershipCluster cluster(kNodeCount, 8, GetParam(), is_resident);
+    cluster.start_all();
+    const auto nodes = IndexSet::from_indexes({kNodeCount - 1});
+    cluster.get_network().partition(
+        nodes, IndexSet({0, kNodeCount + 1}) - nodes - IndexSet::from_indexes({kRelayNode}));
+    cluster.run_for(5s);
+    const IndexSet frozen_nodes =
+        cluster.draw_nodes(150) - nodes - IndexSet::from_indexes({kRelayNode});
+    for (const NodeIndex node : frozen_nodes.to_vector()) cluster.get_process(node).pause();
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.get_view().dead_nodes.to_string(), frozen_nodes.to_string());
+    EXPECT_EQ(cluster.get_fenced_nodes().to_string(), "");
+    EXPECT_EQ(cluster.get_violations(), std::vector<std::string>());
+  }
+}
+
+// The failure timeout covers an outage only if that finds them probed.
+TEST_P(ResidentMembershipTest, HiddenNodesAnswerBeforeTheyCountAsSilent) {
+  MembershipCluster cluster(100, 2, GetParam(), /*is_resident=*/true);
+  cluster.start_all();
+  const IndexSet lost_nodes({50, 54});  // four generations
+  for (const NodeIndex node : lost_nodes.to_vector()) cluster.get_process(node).lose_machine();
+  for (Duration delay{}; delay < 2s; delay += 10ms) {
+    cluster.run_for(10ms);
+    ASSERT_EQ((cluster.get_root().get_silent_nodes() - lost_nodes).to_string(), "");
   }
 }
 

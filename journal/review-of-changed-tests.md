@@ -78,7 +78,7 @@ The independent testers of each group of fixes read its changed tests. The other
 | `power_loss_empties_event_log` waits for the syncing process, so it does not check that `wait` does | Kept: on a busy disk a sync outlasts `wait`'s 0.5 s |
 | `failover_forgets_kill` allows 22 s instead of 17 s for a timeout of 15 s | Kept, before its first run in CI: the bug is an unbounded wait |
 
-## For 0.4.0: from f3a2775f to c12b9218, and `test_default_fence.py` from 6355b8a3
+## For 0.4.0: from f3a2775f to dbdc2303, and `test_default_fence.py` from 6355b8a3
 
 By a tester who wrote none of the changes, by reading. Renames, comments, moved helpers and new cases are not listed. No fault test's time limit, seed or load was relaxed.
 
@@ -95,3 +95,8 @@ By a tester who wrote none of the changes, by reading. Renames, comments, moved 
 | Shared helpers for core files, `stop_job`, the large rank's program and the daemons' peak memory | As strict: the same timeouts, statuses and bounds |
 | The reproducers of a death in a starting child and of repeated values across jobs must now pass | Stricter; their bodies are unchanged |
 | `full_size_scenarios.py` | The old scenarios are unchanged. The new ones omit the targets of 1 s and 7 s, and keep the 10 s |
+| Seed 520300001 must now pass | Stricter. Seed 630000242 is a new expected failure of the same kind |
+| `mass_failure_kills_relayed_node` | An expected failure before and after. Its old schedule is now its control, which CI does not run; `RelayedNodeSurvivesWhileOtherNodesAreDelegated` covers that |
+| The simulator extends a deadline for rolling pauses | Only new cases have those, and only for the paused node's own ranks |
+| `RepeatedPausesOfAllNodesCauseNoTimeout` | New, and weaker than the promise: it accepts one expired lease in 200 nodes, which is a known issue |
+| Two planted bugs name another test or case | Not rerun for this review |

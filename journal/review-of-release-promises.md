@@ -30,6 +30,9 @@ An independent tester, who wrote none of the product, listed the promises of the
 | **Repeated pauses of over 128 nodes kill some** | Pauses of 2.8 s at random phases. With 0.3 s between them 28 of 200 real nodes died, and none of 128. With 1 s, 4 of 320 resident nodes died in one of three runs. Simulated: none with 2 s, or if half of the nodes never pause | `deaths/repeated_pauses_kill_nodes.py` |
 | **A pause of a resident root and of daemons resends frames** | `resent_messages` was 40 at 1,700 nodes, and 69 and 88 at 64 nodes without any message of a rank. Either pause alone gives 0. No rank got a duplicate. Not traced | `failover/paused_root_and_nodes_resend_frames.py` |
 
+After the fix dbdc2303, a node whose relay is known survives: 150 nodes died for 150 frozen ones. One that loses its paths during the mass failure still dies, and the
+script now shows that case. The repeated pauses still failed in both runs, with 3 of 200 nodes lost in the second. Five of the 13 scenarios were repeated on that commit, and passed.
+
 ## Results
 
 The runs had 11 CPUs, beside other work at load averages of 300 to 1,000, and 1,700 nodes, because a node and its rank take 8 process ids. Each scenario ran once to three times,

@@ -77,3 +77,18 @@ That line follows the declaration by 3.9 s, so 4 s of stalls of the root would e
 
 A unit test now catches "probe hidden nodes only once they are stale", and a check of every view "let a joining node be a head". Of the 54 mutations, 50 were caught as expected, and the three in headers were not run.
 "Resume: start ranks before the start is stored" was caught by another violation than the expected one. Each was compiled by itself and linked into the simulator or test, not run through `tools/mutate_core.py`.
+
+## Fresh schedules
+
+Each row is `--case all`, with as many seeds for each of its 88 cases. The rows between the two commits are states of this change before its rebases.
+
+| Code | First seed | Schedules | Failed |
+|---|---|---|---|
+| 01a0e113, before | 610,000,000 | 70,400 | 0 |
+| Without the probes of overdue nodes | 620,000,000 | 47,520 | 0 |
+| With all protocol changes | 630,000,000 | 26,400 | 1: [630000242](order-of-causes.md#a-crash-after-a-ranks-failure-beside-a-frozen-node), which 01a0e113 fails too |
+| The same, rebased | 640,000,000 | 117,040 | 0 |
+| The same, rebased again | 650,000,000 | 55,440 | 0 |
+| dbdc2303 | 670,000,000 | 85,360 | 0 |
+
+4,900 further schedules of the queue, join, child job and `tolerate` cases passed just before dbdc2303. At that commit `lose-quarter` passes at 6,000 nodes, and `starvation` at 16,000, seed 2, still loses a node.

@@ -12,8 +12,8 @@ The **libraries** were Open MPI 4.1 (Debian's and conda-forge's) and 5.0, MPICH 
 |---|---|---|
 | A fence succeeds only after all entries, never after a member's death, and with one outcome | `fences`: three jobs run `PMIx_Fence`, `PMIx_Connect` and `PMIx_Group_construct` over random subsets, within and across jobs, with both clients and all `--fence-data` modes. One job runs barriers through libpmi and `PMI_FD` | kept |
 | Fenced values are readable | Four gets per rank and fence, of new and replaced values of 40 to 4,000 bytes, compared byte by byte | kept |
-| A fence fails within 10 s, and only with a cause | The same runs. The root is lost or paused, or a node joins, 0 to 4.2 s after the deaths | kept; **finding 3** |
-| Each survivor of each job gets each death once, within 10 s, and no false one | The same runs, also at 2,000 nodes with 12 deaths among 1,300 ranks | kept; **finding 3** |
+| A fence fails within 10 s, and only with a cause | The same runs. The root is lost or paused, or a node joins, 0 to 4.2 s after the deaths | kept; **findings 3 and 5** |
+| Each survivor of each job gets each death once, within 10 s, and no false one | The same runs, also at 2,000 nodes with 12 deaths among 1,300 ranks | kept; **findings 3 and 5** |
 | Other jobs' values may take `--store-limit` | By hand, with timeouts, 500 pending fences, finalized members and refreshed gets | **finding 2** |
 | The end of a connected job ends or notifies the other | `connections`, with Open MPI; by hand also `kill`, a time limit, an abort and an early exit | kept |
 | Pauses, failovers and joins end no spawn or connection | `spawns` and `connections`, all libraries; each reduction is verified | kept |
@@ -36,8 +36,11 @@ The **libraries** were Open MPI 4.1 (Debian's and conda-forge's) and 5.0, MPICH 
    bypassed healthy nodes and flattened the tree; all ranks then learned of the deaths 7 s later. With 0.9 or 1 s of sleep after a failed fence, the worst time was 7.1 s.
    The large case has that sleep by default, because one machine stands for 2,000; `fences:auto:2000:0` is the first load.
 4. **MPICH 5 hangs in a reduction over a merged communicator if several nodes have one host name.** So it does under Hydra. With a host name per node it passes.
+5. **One large run with that sleep lost a healthy node, and delivered all deaths after 12 s.** It had 8 shared CPUs, and was the first after dbdc2303; four earlier ones had passed.
+   The root stalled for 0.8 s and was replaced without a fault, and the lost daemon was silent for 4.4 s, which suggests starvation. The cause was not established, and that commit is not ruled out.
+   The same seed, 1046050939, then passed on 11 CPUs, and did not on 8.
 
-Findings 1 and 2 are fixed (fdb25b3e, c0c33f43). Their reproducers pass, and so do 24 further deaths in a starting child. The other two are [known issues](../docs/known-issues.md).
+Findings 1 and 2 are fixed (fdb25b3e, c0c33f43). Their reproducers pass, and so do 24 further deaths in a starting child. The others are [known issues](../docs/known-issues.md).
 
 Two reports in about 700 small runs were the checker's own mistakes. A server whose client dies between two connections rightly waits: it now gets another client, and must serve that or end.
 And the child of a dead requester may be ended before it records its start.

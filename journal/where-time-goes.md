@@ -165,3 +165,8 @@ The overloaded launch lost no node. Its log has 167 suspicions and 4 bypasses, w
 
 The questions for the work rig: do uploads in full packets raise the backup's rate above 220 MB/s, and why did 15,872 x 16 with bad hosts and pauses take three times as long as 16,000 x 8?
 Network namespaces have no tunnel, and on one machine pauses add nothing after the last entry.
+
+## The release's figures
+
+The questions for the work rig: what are the ratios to 32f29fb and 6355b8a3 on one set of VMs, and do 16,000 nodes survive pauses and a loss of a quarter with the last changes to the probes?
+If so, for the full rig: do five launches of a million ranks with bad hosts and pauses stay within 20 s, now that the backup's link runs at 280 MB/s and not 220, and do the promises hold at that size?

@@ -56,9 +56,40 @@ The first version also dialed starved machines. In `starvation` at 2,000 nodes, 
 So nodes of another machine with over 16 late nodes stay with their delegates. Two of those seeds then took 3,695 and 3,240 dials instead of 2,896 and 2,610, and 5.6 and 4.6 s of CPU time instead of 4.9 and 4.6.
 Seed 1 passes at 16,000 nodes. `lose-quarter` at 2,000 nodes has an unchanged digest.
 
-**Open:** leases. A renewal crosses the delegate three times, and in a resident tree waits for a commit. With a fixed gap of 0.3 s, 200 nodes of a cold tree lose one in 4 seeds.
+**Leases** still expired. A renewal crosses the delegate three times, and in a resident tree waits for a commit. With a fixed gap of 0.3 s, 200 nodes of a cold tree lose one in 4 seeds.
 200 resident nodes with gaps of 0.3 s lose 11 to 23, and 1,000 with pauses of 3 s and
 gaps of 1.4 to 2.6 s lost one in 2 seeds. With real processes on a loaded machine, `repeated_pauses_kill_nodes` still lost 11 of 200 in one run; the tester's run had lost 28.
+
+## Leases after repeated pauses
+
+The root dropped an overdue node as soon as it had answered. But only the next heartbeat, which shows that answer, renews the lease, and that one went to a paused delegate again.
+
+**Invariant.** In an overload, a target of the root that returns from a silence remains one until it has answered a later heartbeat. These count towards the 128 overdue nodes, and need no new link.
+
+| Nodes lost with pauses of 2.8 s and gaps of 0.3 s | Before | After |
+|---|---|---|
+| 200 cold, fixed gap (the unit test), 4 seeds | 1 | 0 |
+| 200 and 320 cold, random gaps, 12 and 6 seeds | | 0 |
+| `overload+short-gaps`, 200 nodes | 1 in seed 1 | 0 in 8 seeds |
+| 200 cold, real processes | 3 to 11 | 0 |
+
+**Rejected:** also dialing the nodes that had returned through a delegate and were not renewed after 0.4 s. It saved no further node, and `starvation` at 2,000 nodes, seed 2, then failed with 1,037 links
+in one process. The kept version peaks at 363, 301 and 410 in seeds 2 to 4, against 360, 296 and 400 before.
+
+**Open:** resident trees. With 90% of the nodes paused, a commit takes longer than a gap, so the renewal arrives one pause later. With the rejected version, 200 simulated nodes still lost 7 to 22, and 200 real ones 39.
+`repeated_pauses_kill_nodes` now shows that case. Crediting the time before an overload is detected might help, but would let a node that is cut off outlive its 10 s.
+
+**Open:** a path fault that begins while over 128 nodes are silent. Not attempted. A delegate could report the targets whose kernels do not answer, which needs a new field. That would tell
+the node from frozen daemons, but not from machines without power.
+
+## Frames that were resent after a pause
+
+After a death or a failover, a control session probes through relays once a frame is unacknowledged for 0.5 s. A paused peer resumes with both the frames and the probes in its sockets, and reads them in any order.
+If it answered a probe first, the sender took the frames for lost, aborted a healthy link and resent them, and the peer resent its own. In a trace of 45 resent frames, 35 were of the first kind and 10 of the second.
+The simulator replays a paused process's events in the order of their arrival, so it never showed this.
+
+**Invariant.** A link that is not stalled is abandoned only for a probe that was sent after the peer had answered. That costs a slow link one round trip through the relay, and a stalled link nothing.
+`paused_root_and_nodes_resend_frames` then counted 0 in 12 of 12 runs. The full-size check was not repeated with this change.
 
 ## `starvation` at 16,000 nodes, seed 2
 

@@ -32,6 +32,7 @@ An independent tester, who wrote none of the product, listed the promises of the
 
 After the fix dbdc2303, a node whose relay is known survives: 150 nodes died for 150 frozen ones. One that loses its paths during the mass failure still dies, and the
 script now shows that case. The repeated pauses still failed in both runs, with 3 of 200 nodes lost in the second. Five of the 13 scenarios were repeated on that commit, and passed.
+The resent frames, and the repeated pauses in a cold tree, were [fixed later](deaths-in-an-overload.md#leases-after-repeated-pauses).
 
 ## Results
 

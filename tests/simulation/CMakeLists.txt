@@ -106,11 +106,12 @@ set_tests_properties(simulation_expected_failure_40000735 PROPERTIES
 add_simulation(expected_failure_overload --case overload+freeze-and-root-pause --seed 16 --nodes 40)
 set_tests_properties(simulation_expected_failure_overload PROPERTIES
   SKIP_REGULAR_EXPRESSION "FAILED P2: [^\n]* 10 s after")
-# Known issues: with over 128 silent nodes, short gaps between pauses and a new path fault kill nodes.
-add_simulation(expected_failure_short_gaps --case overload+short-gaps --seed 1 --nodes 200)
+# Over 128 nodes repeat pauses with short gaps, and so do the delegates that renew their leases.
+add_simulation(short_gaps --case overload+short-gaps --seed 1 --nodes 200)
+# A known issue: with over 128 silent nodes, a new path fault kills a node.
 add_simulation(expected_failure_single_relay --case overload+single-relay --seed 3 --nodes 400)
-set_tests_properties(simulation_expected_failure_short_gaps simulation_expected_failure_single_relay
-  PROPERTIES SKIP_REGULAR_EXPRESSION "FAILED P4: healthy nodes [0-9]+ were declared dead")
+set_tests_properties(simulation_expected_failure_single_relay PROPERTIES
+  SKIP_REGULAR_EXPRESSION "FAILED P4: healthy nodes [0-9]+ were declared dead")
 # A known issue: a rank crashes just before an outage, and a node just after it.
 add_simulation(expected_failure_630000242 --case random --seed 630000242)
 set_tests_properties(simulation_expected_failure_630000242 PROPERTIES

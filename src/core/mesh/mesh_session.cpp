@@ -265,7 +265,10 @@ void MeshSession::handle_answer(MeshRoute route, const wire::MeshProbeAnswer& an
   const bool has_loss = acknowledged_count_ < answer.sent_count();
   if (has_loss && !route.is_direct() && route_ && route_->is_direct()) {
     // The peer is running. On a working link the probe has only overtaken the frames.
-    if (acknowledged_count_ >= overdue_count_ && !is_blocked_by_link()) return;
+    if (acknowledged_count_ >= overtaken_count_ && !is_blocked_by_link()) {
+      if (acknowledged_count_ < overdue_count_) repeat_overtaking_probe(route);
+      return;
+    }
     // Suppresses another search, whose probe could make the peer send its data through the root.
     if (channel_ != Channel::kControl) needs_relay_ = true;
     abandon_link();
@@ -274,6 +277,14 @@ void MeshSession::handle_answer(MeshRoute route, const wire::MeshProbeAnswer& an
   if (has_loss || (!route_ && answer.sent_count() == sent_count_)) {
     activate_route(is_link_connected_ ? MeshRoute{.link = link_} : route);
   }
+}
+
+// A peer that resumes from a pause reads its links in any order. So only a probe that is sent after
+// the peer has answered shows that the link delays the frames.
+void MeshSession::repeat_overtaking_probe(MeshRoute route) {
+  overtaken_count_ = overdue_count_;
+  ++route_generation_;  // invalidates the answers to all earlier probes
+  send_probe(route);
 }
 
 void MeshSession::probe_routes() {

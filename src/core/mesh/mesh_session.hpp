@@ -97,6 +97,7 @@ class MeshSession {
   void release_frames(uint64_t received_count);
   void send_probe(MeshRoute route);
   void handle_answer(MeshRoute route, const wire::MeshProbeAnswer& answer);
+  void repeat_overtaking_probe(MeshRoute route);
   void probe_relays(bool includes_root = true);
   void request_dials();
   void start_stall_timer(Duration delay);
@@ -132,6 +133,8 @@ class MeshSession {
   uint64_t sent_count_ = 0;
   uint64_t checked_count_ = 0;  // frames queued before the last check_for_stall
   uint64_t overdue_count_ = 0;  // and before the one that preceded it
+  // overdue_count_ when a relayed answer last showed that the running peer lacks such frames.
+  uint64_t overtaken_count_ = 0;
   std::optional<MeshRoute> route_;
   uint64_t route_generation_ = 0;
   uint32_t relay_cursor_ = 0;

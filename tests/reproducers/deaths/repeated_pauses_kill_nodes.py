@@ -2,7 +2,7 @@
 # Known issue: see docs/known-issues.md.
 # CPUs: 2
 """Each of 200 daemons repeatedly pauses for 2.8 s and runs for 0.3 s, at a phase of its own.
-Nobody may die. CONTROL=1 uses 128 daemons, which the root probes itself."""
+Nobody may die. CONTROL=1 uses a cold tree, whose leases need no commit."""
 
 import random
 import signal
@@ -14,14 +14,18 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 
 from cluster import IS_CONTROL, PREFIX, get_time, run_case, run_command, send_signal, sleep_until
 
-NODE_COUNT = 128 if IS_CONTROL else 200
+NODE_COUNT = 200
 PAUSE_S, PERIOD_S, PERIOD_COUNT = 2.8, 3.1, 6
 
 
 def find_bug():
     run_command("ip", "link", "set", "lo", "up")
     script = "echo $BANYAN_RANK $BANYAN_DAEMON_PID; exec sleep 600"
-    options = ["--local-nodes", str(NODE_COUNT), "--ppn", "1", "--on-failure", "abort"]
+    options = ["--local-nodes", str(NODE_COUNT), "--ppn", "1"]
+    if not IS_CONTROL:
+        run_command(f"{PREFIX}/bin/banyan", "start", "--tree", "tree", *options)
+        options = ["--tree", "tree", "-n", str(NODE_COUNT)]
+    options += ["--on-failure", "abort"]
     launcher = subprocess.Popen(
         [f"{PREFIX}/bin/banyan", "run", *options, "sh", "-c", script], stdout=subprocess.PIPE
     )

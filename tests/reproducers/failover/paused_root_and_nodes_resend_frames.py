@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 # CPUs: 2
 """The root of a resident tree pauses for 3 s together with a quarter of the daemons, five times.
 The report must count no resent message. CONTROL=1 pauses only the daemons."""

@@ -219,6 +219,35 @@ TEST(ReliableMeshTest, PauseCausesNoResendAndNoConnection) {
   EXPECT_EQ(cluster.sum_counter(&ProcessCounters::links_opened), 2);
 }
 
+// After a death, frames that are unacknowledged for 0.5 s cause probes through relays.
+TEST(ReliableMeshTest, PauseAfterADeathResendsNothingIfTheDirectLinkIsReadLast) {
+  Cluster cluster(3);
+  cluster.network.get_conditions() = {.delay = 10ms, .jitter = {}};
+  for (const ProcessIndex source : {0U, cluster.root}) cluster.send_frames(source, 1);
+  ASSERT_TRUE(cluster.deliver_within(1s));
+  for (auto& mesh : cluster.meshes) mesh.install_view(make_view(1, {2}));
+  cluster.network.get_process(1).pause_for(3s);
+  cluster.network.get_conditions().delay = 3015ms;
+  cluster.send_frames(0, 1, 5);
+  cluster.network.run_for(1ms);
+  cluster.network.get_conditions().delay = 10ms;
+  EXPECT_TRUE(cluster.deliver_within(3100ms));
+  EXPECT_EQ(cluster.meshes[0].get_resent_frame_count(), 0);
+}
+
+TEST(ReliableMeshTest, BypassesASlowLinkToARunningPeerAfterADeath) {
+  Cluster cluster(3);
+  cluster.network.get_conditions() = {.delay = 10ms, .jitter = {}};
+  for (const ProcessIndex source : {0U, cluster.root}) cluster.send_frames(source, 1);
+  ASSERT_TRUE(cluster.deliver_within(1s));
+  for (auto& mesh : cluster.meshes) mesh.install_view(make_view(1, {2}));
+  cluster.network.get_conditions().delay = 10s;
+  cluster.send_frames(0, 1, 5);
+  cluster.network.run_for(1ms);
+  cluster.network.get_conditions().delay = 10ms;
+  EXPECT_TRUE(cluster.deliver_within(800ms));
+}
+
 TEST(ReliableMeshTest, ResendsOnlyLostFrames) {
   Cluster cluster(1);
   cluster.send_frames(0, cluster.root, 20);

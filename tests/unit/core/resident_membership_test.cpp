@@ -132,11 +132,8 @@ TEST_P(ResidentMembershipTest, RepeatedPausesOfAllNodesCauseNoTimeout) {
     }
   }
   cluster.run_for(30s);
-  // A known issue: a lease can still end before its renewal has passed the delegate.
-  for (const NodeIndex node : cluster.get_view().dead_nodes.to_vector()) {
-    EXPECT_EQ(cluster.get_member(node).fencing_reason, FencingReason::kLeaseExpired) << node;
-  }
-  EXPECT_LE(cluster.get_view().dead_nodes.size(), 1);
+  EXPECT_EQ(cluster.get_view().dead_nodes.to_string(), "");
+  EXPECT_EQ(cluster.get_fenced_nodes().to_string(), "");
   // An overload counts as a wait for a CPU, which the cluster does not know of.
   for (const std::string& violation : cluster.get_violations()) {
     EXPECT_TRUE(violation.ends_with("its lease was extended after it had expired")) << violation;

@@ -89,7 +89,8 @@ If it answered a probe first, the sender took the frames for lost, aborted a hea
 The simulator replays a paused process's events in the order of their arrival, so it never showed this.
 
 **Invariant.** A link that is not stalled is abandoned only for a probe that was sent after the peer had answered. That costs a slow link one round trip through the relay, and a stalled link nothing.
-`paused_root_and_nodes_resend_frames` then counted 0 in 12 of 12 runs. The full-size check was not repeated with this change.
+`paused_root_and_nodes_resend_frames` then counted 0 in 14 of 14 runs. The full-size scenario with those pauses passed 4 of 4 runs with 200 nodes on four CPUs.
+On one CPU it stalled the root 19 times and was stopped after 110 s.
 
 ## `starvation` at 16,000 nodes, seed 2
 

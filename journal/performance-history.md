@@ -311,3 +311,135 @@ were not run at 256 x 64, where their ranks' threads exceed the machine's 32,768
 |---|---|---|---|---|---|---|
 | 256 x 64, commit b4bbb39 | 28, 28, 26 | 100, 101, 102 | 113 | | | 3.6x |
 | 64 x 64, commit c75bf66 | 8.6 | | 27 | 28 | 35 | 3.2x |
+
+## One-machine figures before the measurement of 0.4.0
+
+Release 0.3.0 (6355b8a3) and b06b9cbd alternated three times on two idle 32-core VMs, both under b06b9cbd's scripts. The first VM ran the other launchers and the full resident load, and the second the rest.
+Two timeouts were too short: 70 s for the full resident load under 0.3.0, and 80 s for `bench/queue_commands.py --chain 5000`. Neither printed its progress, so the step that they had reached is unknown. An [earlier chain](queue-store.md) of 5,000 took 16 ms per job to run, which alone is 80 s.
+The causes of the small regressions against 0.3.0 were not examined. Submitting 16,000 members took 3.9 s against the 2.7 s below, and a warm 256 x 1 takes 44 ms in both releases against the 21 ms above; those are different machines.
+
+The sections below are the replaced text. Figures that name no release are of 0.2.0, except those of resident trees, queue commands and spawns, which are of builds before 0.4.0.
+
+### Against other launchers, superseded
+
+`bench/compare_peers.py JOB...` times the whole command on the local rig, behind a mock ssh with 50 ms of latency.
+`make compare` runs `64x64` and `256x64` against Hydra 5.
+
+Small jobs in milliseconds, loaded, 31 runs. A small job may take 10 ms longer than under Hydra.
+
+| Job | banyan | Hydra 4 |
+|---|---|---|
+| `localx1:true` | 11.9 | 8.7 |
+| `localx4:true` | 14.8 | 12.9 |
+| `4x4:true` | 73.0 | 67.5 |
+| `4x4`, `sparse` | 77.4 | 76.4 |
+
+Large jobs in seconds, idle, at least 3 runs; the second row is streamed, and from the third on they are of release 0.1.0. With MPICH the ranks spin on shared cores, and runs differ by 10 s or more.
+
+| Job | banyan's interface | banyan | Fastest peer |
+|---|---|---|---|
+| `64x64` | libbanyan | 0.66 | Hydra 5: 1.83 |
+| `256x64` | libbanyan | 2.36 | Hydra 5: 8.97 |
+| `2000x1` | libbanyan | 2.43 | Hydra 5: 13.6 |
+| `64x16:all` | libbanyan | 0.23 | ORTE: 2.40 |
+| `256x16` | PMI-1 | 1.35 | Hydra 5: 3.03 |
+| `256x16` | PMIx | 2.76 | ORTE: 6.60 |
+| `64x16:mpi` | MPICH 5 | 19.4 | Hydra 5: 27.2 |
+| `64x16:mpi` | Open MPI 5 | 7.26 | PRRTE: 7.72 |
+| `256x64:barriers`, one barrier | libbanyan | 0.028 | Hydra 5: 0.101 |
+
+`256x64` misses its goal of 5x. On an overloaded host the lead of the first two rows falls to between 1.7 and 2.5x.
+
+### Warm launch, superseded
+
+`bench/warm_launch.py --nodes 256 --ppn 1 8` times `/bin/true` on an idle resident tree. "No launcher" executes and reaps the
+same processes after a start signal over plain TCP. Milliseconds, local, loaded, 7 runs.
+
+| Job | banyan | No launcher |
+|---|---|---|
+| 256 x 1 | 56 (41-69) | 21 (16-24) |
+| 256 x 8 | 132 (126-142) | 93 (93-102) |
+
+### Jobs on a resident tree, superseded
+
+`bench/resident_load.py --nodes 2000 --members 5900 --commands 3000 --concurrency 200`, on 32 idle cores; the range of three runs.
+Traffic and CPU time include heartbeats.
+
+| Measure | Members of one ensemble | A command per job |
+|---|---|---|
+| One-rank jobs per second | 2,063 to 2,229 | 866 to 906 |
+| Traffic of such a job | 0.62 to 0.64 MB | 0.86 to 0.93 MB |
+| Its CPU time on the root | 0.22 to 0.24 ms | 0.60 to 0.61 ms |
+| Its CPU time on a node without a job | 2.3 to 2.6 us | 4.6 to 4.8 us |
+
+Commands have since become [5 to 18% faster](job-throughput.md#what-stands-in-the-way).
+
+| Measure | Result |
+|---|---|
+| Traffic of one job on all nodes | 16 to 19 MB |
+| Traffic of a cold launch of `true` | 28 MB; 38 MB with TCP/IP headers |
+| Median fence of a two-node job | 0.33 to 0.37 ms |
+| CPU time of another daemon meanwhile | 0.13% of a core |
+| CPU time of an idle daemon | 0.09% |
+
+### Queue commands, superseded
+
+`bench/queue_commands.py`: seconds on four local nodes and 3 CPUs of a loaded machine, one run each.
+
+| Queued members | 160 | 16,000 |
+|---|---|---|
+| `run --detach --no-wait` | 0.04 | 2.7 |
+| `stop --keep-queue` | 0.02 | 0.18 |
+| `start --resume` | 0.04 | 0.73 |
+| `wait --any` on all | 0.005 | 0.06 |
+| `kill --name` | 0.01 | 0.84 |
+
+A chain of 5,000 dependencies is resumed in 0.84 s, and a failure passes through it in 0.55 s.
+
+### Messages and barriers, superseded
+
+The barrier figures here and above predate the check of each participant in `/proc`, which added 1.6 ms at 64 ranks per node on four loaded CPUs.
+
+64 x 3; each case lasts 1 s. Release 0.1.0: 3 runs on 64 one-core VMs, and 5 on the idle local rig.
+
+    banyan run --spawn agent --agent-port P --key-file F --hostfile H --ppn 3 \
+        --interface CIDR build/bin/banyan-traffic --interface CIDR
+    banyan run --local-nodes 64 --ppn 3 build/bin/banyan-traffic
+
+The TCP references cross the same hops, are not encrypted and do not [poll](../docs/messaging.md#polling).
+
+| Measure | Goal | Cluster | Local |
+|---|---|---|---|
+| Ping-pong p50 against TCP: same node, neighbour, farthest | at most 1.5x | 0.92, 1.13, 1.32 | 0.22, 0.35, 0.39 |
+| Bulk stream against TCP: same node, neighbour, farthest | at least 70% | 246%, 80%, 83% | 244%, **56%**, not measured |
+| 64 B messages per CPU second of a relay | 1 million | 1.8 million | 1.8 million |
+| Barrier p50 against four TCP traversals | at most 1.5x | 1.27 | 1.09 |
+| p99 beside a bulk stream against idle: farthest ping-pong, barrier | at most 5x | 4.0, 1.6 | 2.3, 1.2 |
+| The same beside a neighbour's stream: neighbour ping-pong, barrier | at most 5x | **7.5**, 2.1 | 3.0, 1.2 |
+| Random flood on 64 against 16 VMs: 64 B, 16 KiB | at least 3x | **2.1**, 3.0 | |
+| Worst latency while a relay crashes | 1 s | 0.17 s | 0.14 s |
+
+The local stream between neighbours is of this release (47 to 68%, 9 runs), which encrypts without AVX-512.
+
+The bold figures miss their goals. The VMs' host suspends a machine for up to 37 ms of every 100 during a stream, over plain
+TCP too. With `--window 64` the 64 B flood grows 3.1x.
+
+### Spawns and replacements, superseded
+
+`bench/respawn.py rank crash power-loss` times [`examples/respawn.c`](../docs/recipes.md#replacing-a-dead-rank-with-ulfm) with Open MPI 5 on 256 local nodes and a spare,
+from the failure until a step has completed at full size. Idle 32-core machine, 3 runs.
+
+| Failure | Seconds | Goal |
+|---|---|---|
+| a rank is killed | 0.82–0.92 | 1 |
+| a daemon is killed | 0.76–0.95 | 1 |
+| a node loses power | 5.4–5.5 | 7 |
+
+`bench/compare_peers.py localx65:spawn 5x13:spawn` times one rank's `MPI_Comm_spawn` of 64 ranks and a reduction over them. The goal is twice the speed of the library's own launcher, and is **missed**.
+Medians in seconds. Open MPI: 3 runs on 32 cores of a busy host, whose worst runs took up to 5 times as long. MPICH: 7 runs on 22 CPUs of a loaded machine.
+
+| Library | One node: banyan | its launcher | 5 nodes: banyan | its launcher |
+|---|---|---|---|---|
+| MPICH 5 | 0.74 | 1.15 | 0.97 | 1.19 |
+| Open MPI 5 | 1.66 | 2.75 | 3.34 | 3.34 |
+| Open MPI 5 with `pml=ob1`, `btl=self,sm,tcp`, `mpi_yield_when_idle=1` | 0.62 | 0.99 | 0.84 | 0.98 |

@@ -443,3 +443,48 @@ Medians in seconds. Open MPI: 3 runs on 32 cores of a busy host, whose worst run
 | MPICH 5 | 0.74 | 1.15 | 0.97 | 1.19 |
 | Open MPI 5 | 1.66 | 2.75 | 3.34 | 3.34 |
 | Open MPI 5 with `pml=ob1`, `btl=self,sm,tcp`, `mpi_yield_when_idle=1` | 0.62 | 0.99 | 0.84 | 0.98 |
+
+## Launch and wireup during the development of 0.4.0
+
+Seconds at 2,000 x 64 with default options, on one set of 250 two-core VMs with 8 nodes each. The first VM also runs the launcher. `sparse` has the median and the worst of
+three launches, and each other figure is one launch. No launch failed. Release 0.3.0 collects the table, so its time hardly depends on the reads.
+
+| Reads | 0.4.0 | 0.3.0 | Floor |
+|---|---|---|---|
+| `sparse` | 6.1 (6.5) | 15.9 (17.1) | 1.4 |
+| `sparse`, but 256 ranks read 4,000 consecutive peers | 8.8 | | |
+| `sparse`, but 16 ranks read 2,000 random peers | 11.7 | | |
+| `scattered`, K = 64 | 11.0 | | |
+| `scattered`, K = 150 | **20.3** | | 3.1 |
+| `scattered`, K = 200; 1,000 | **21.6; 21.0** | | |
+| `table` | **19.8** | 17.8 | |
+| `table` through PMI-1's socket, whose `vallen_max` of 4,096 includes the NUL | 55.0 | 67.2 | |
+| `MPI_Init` of Open MPI 4.1.4 with Debian's settings (`--client ompi`) | 22.2 | 98.5 | |
+
+![Time against reads per rank](../docs/reads.svg)
+
+In `sparse`, the tree commits at 0.9 s, the last rank enters at 2.8 s, the fence takes 1.2 s and the gets 2.1 s. The fence takes 0.5 s if the launcher has a machine of its own. The start and the gets are
+limited by the CPU of the slowest VM, where 256 ranks share a core. The largest daemon uses 41 to 44 MB, against 283 MB in 0.3.0. The bold figures are up to 1.4 times 0.3.0's `sparse`;
+such programs are faster with `--fence-data collect`.
+
+One launch each of a slightly earlier build, on other such VMs:
+
+| Job | Seconds |
+|---|---|
+| `sparse` and `table` through PMIx; libbanyan took 7.3 and 19.6 | 7.0, 18.2 |
+| MPICH 5 at 2,000 x 8, with an allreduce and [these settings](../docs/mpi.md#mpich-5-on-many-nodes-over-tcp) | 45.6 |
+
+The ratio to 0.3.0 depends on the VMs. On a faster set, `sparse` took 5.7 s (3.8 to 6.4) against 10.6 s (10.5 to 12.2), and K = 150 took 15.8 s against 13.0.
+
+`sparse`, one launch each. The launcher has an 8-core VM of its own. "Bad hosts" is `--spawn-faults 48,48,320,3s` with `--spare-nodes`: 0.6% of the nodes refuse or hang, and 2% start up to 3 s late.
+"Pauses" is `--pattern 'sparse --pause-interval 200'`: 0.5% of the daemons pause for 3 s before the fence.
+
+| VMs | Job | Ranks per core | Faults | Seconds |
+|---|---|---|---|---|
+| 489 with four cores | 16,000 x 64 | 528 | none | 17.5 |
+| | | | bad hosts | 20.4 |
+| 250 with two cores | 16,000 x 8 | 256 | none | 6.6 |
+| | 15,872 x 16 | 512 | bad hosts, pauses | 19.4 |
+| | 16,000 x 64 | 2,048 | none | 45.9 |
+
+In the first two rows, about 10 s are the transfer of 2.1 GB to the backup, over a link that carries at most 280 MB/s.

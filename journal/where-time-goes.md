@@ -166,7 +166,56 @@ The overloaded launch lost no node. Its log has 167 suspicions and 4 bypasses, w
 The questions for the work rig: do uploads in full packets raise the backup's rate above 220 MB/s, and why did 15,872 x 16 with bad hosts and pauses take three times as long as 16,000 x 8?
 Network namespaces have no tunnel, and on one machine pauses add nothing after the last entry.
 
+At 4,000 x 64, 6197e5e9 took 10.8 and 10.1 s, and 01a0e113 8.9 and 9.5 s. The median machine's gets took 1.8 s in all four, so the difference is the last machine's. The backup received 265 to 330 MB/s with both builds, and 3% fewer bytes with the new one.
+So the 220 MB/s were gone before this change, or belonged to that launch host. With bad hosts, 15,872 x 16 took 20.0 s without pauses and 18.7 s with them: my suspicion of the pauses was wrong.
+Its gets took twice as long as the same number on a quarter of the daemons.
+
 ## The release's figures
 
 The questions for the work rig: what are the ratios to 32f29fb and 6355b8a3 on one set of VMs, and do 16,000 nodes survive pauses and a loss of a quarter with the last changes to the probes?
 If so, for the full rig: do five launches of a million ranks with bad hosts and pauses stay within 20 s, now that the backup's link runs at 280 MB/s and not 220, and do the promises hold at that size?
+
+Both ran b06b9cbd, and [performance.md](../docs/performance.md#launch-and-wireup) has the figures. Both sets of VMs were slow: 6355b8a3 took 20.9 s, where earlier sets gave 10.6 to 17.9.
+
+### Mistakes
+
+- I copied libpmix without its versioned file name, so the first three PMIx launches used libpmix's client. That is the figure for that client.
+- The records of the two launch hosts exceeded the size limit of the copy, and I had released the VMs before I saw it. That lost the floor probe's result, the single launches' times, the mass failure's event logs and a third run's result.
+- Open MPI ran once per release and not three times, because the mass failure below took its time.
+
+### A million ranks
+
+The five launches took 25.9 to 31.4 s. The table has the best and the worst; shares are as above.
+
+| Phase | Half, s | 90% | Last | The first 90% | They waited for | The last 10% |
+|---|---|---|---|---|---|---|
+| **25.9 s:** first rank started | 4.80 | 4.84 | 5.18 | 2 / 5 / 1 / 4 / 89 | slow hosts (3.8 s), the vote | 1 / 6 / 1 / 12 / 80 |
+| Fence entered | 6.36 | 8.53 | 11.12 | | the last ones for paused daemons | |
+| Fence returned | 15.58 | 15.75 | 16.51 | 5 / 5 / 2 / 9 / 79 | the backup, at 210 to 270 MB/s | 5 / 7 / 3 / 24 / 61 |
+| Values verified | 19.17 | 20.70 | 25.86 | 13 / 29 / 12 / 22 / 24 | fetches: 46 ms, the slowest 1% over 604 ms | 5 / 25 / 9 / 43 / 18 |
+| **31.4 s:** first rank started | 5.15 | 5.17 | 5.42 | 1 / 4 / 1 / 4 / 90 | the same | 1 / 5 / 1 / 12 / 81 |
+| Fence entered | 6.10 | 8.66 | 11.69 | | | |
+| Fence returned | 21.89 | 22.05 | 23.05 | 5 / 4 / 2 / 5 / 84 | the backup, at 80 to 180 MB/s | 5 / 5 / 2 / 23 / 64 |
+| Values verified | 24.91 | 26.92 | 31.38 | 16 / 29 / 13 / 15 / 27 | fetches: 46 ms, 503 ms | 6 / 23 / 9 / 38 / 24 |
+
+The backup's rate followed the CPU time that the hypervisor took from its host, which grew from 10% in the first launch to 43% in the fourth. The pauses ended during the upload, as simulated.
+The gets' tail was 10 to 12 s, against 4 s on the earlier set, where the first 90% lost 6% to the hypervisor and not 12 to 22%. I did not run the earlier build on these VMs, so a regression is not excluded;
+the comparison at 4,000 x 64 above showed none on the median machine.
+
+The design has two serial parts that one slow machine decides: the upload to one host, and the gets of the slowest VM. Several backups would divide the first, but only the launch host's loss ends a job anyway.
+
+The report counted 2 resent frames in one of the five launches, and 33 in the launch with 5% of the daemons paused. 86f69589 has since removed one cause of needless resends; whether it was this one is unknown.
+
+### A quarter of 16,000 nodes
+
+| VMs | Daemons per core | Deaths known, s | Values read |
+|---|---|---|---|
+| 489, 16,000 x 64 | 8 | 11.5 | 23.4 |
+| 250, 16,000 x 8 | 32 | 34.5, 29.5 | 38.3, 36.4 |
+
+No healthy node was lost. On the 489 VMs the root declared all 4,000 deaths within 0.4 s of each other, about 4.5 s after the fence, so the rest is delivery. On the 250, the median machine was 80% idle before the declaration,
+then 85% busy for 6 s, which is over 100 ms per daemon, and the slowest stayed saturated for 25 s while the hypervisor took over half of their time. The daemons opened 341,000 connections in that run.
+A worker's profile is flat: operations on `IndexSet` and decoding lead with 1 to 2% each. The root was 57% busy, a third of it in `IndexSet::operator-`; an intersection costs the size of its left operand, which for each answer is the set of all silent nodes.
+
+My first guess was that the root's rounds had stretched. The load of the workers, which began on time, refutes that. The simulator passes this case because it does not count the time within handlers.
+I built no fix. The leads are one view for a mass failure's deaths and bypasses, and views as differences.

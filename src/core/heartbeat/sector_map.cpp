@@ -47,7 +47,9 @@ void SectorMap::set_node_count(uint32_t node_count, const IndexSet& dead_nodes) 
 void SectorMap::start_round(const IndexSet& targets, const IndexSet& responsive_nodes) {
   ++round_;
   if (targets.empty() && targets_.empty() && delegates_.empty()) return;
-  shortage_round_count_ = get_unassigned_targets().empty() ? 0 : shortage_round_count_ + 1;
+  const bool has_shortage =
+      std::ranges::any_of(sectors_, [&](const Sector& sector) { return is_unassigned(sector); });
+  shortage_round_count_ = has_shortage ? shortage_round_count_ + 1 : 0;
   targets_ = targets;
   IndexSet searched_nodes;
   for (Sector& sector : sectors_) {
@@ -166,10 +168,14 @@ bool SectorMap::is_unassigned(const Sector& sector) const {
   return !sector.delegate && targets_.intersects(sector.nodes);
 }
 
+// Silent delegates remain while no node responds. They may all have failed, so their sectors count
+// too: every target has a delegate that reports, or is left to the root's scan.
 IndexSet SectorMap::get_unassigned_targets() const {
   IndexSet nodes;
   for (const Sector& sector : sectors_) {
-    if (is_unassigned(sector)) nodes.insert(sector.nodes);
+    if (!sector.delegate || round_ >= delegates_.at(*sector.delegate).deadline_round) {
+      nodes.insert(sector.nodes);
+    }
   }
   return nodes & targets_;
 }

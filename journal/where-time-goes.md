@@ -214,7 +214,7 @@ The report counted 2 resent frames in one of the five launches, and 33 in the la
 | 250, 16,000 x 8 | 32 | 34.5, 29.5 | 38.3, 36.4 |
 
 No healthy node was lost. On the 489 VMs the root declared all 4,000 deaths within 0.4 s of each other, about 4.5 s after the fence, so the rest is delivery. On the 250, the median machine was 80% idle before the declaration,
-then 85% busy for 6 s, which is over 100 ms per daemon, and the slowest stayed saturated for 25 s while the hypervisor took over half of their time. The daemons opened 341,000 connections in that run.
+then 85% busy for 6 s, which is over 100 ms per daemon, and the slowest stayed saturated for 25 s while the hypervisor took over half of their time. The daemons opened 341,000 connections in the first run.
 A worker's profile is flat: operations on `IndexSet` and decoding lead with 1 to 2% each. The root was 57% busy, a third of it in `IndexSet::operator-`; an intersection costs the size of its left operand, which for each answer is the set of all silent nodes.
 
 My first guess was that the root's rounds had stretched. The load of the workers, which began on time, refutes that. The simulator passes this case because it does not count the time within handlers.

@@ -100,3 +100,14 @@ By a tester who wrote none of the changes, by reading. Renames, comments, moved 
 | The simulator extends a deadline for rolling pauses | Only new cases have those, and only for the paused node's own ranks |
 | `RepeatedPausesOfAllNodesCauseNoTimeout` | New, and weaker than the promise: it accepts one expired lease in 200 nodes, which is a known issue |
 | Two planted bugs name another test or case | Not rerun for this review |
+
+## 86f69589 and f729b76b
+
+By an independent reviewer, by reading; nothing was built or run.
+
+| Change | Verdict |
+|---|---|
+| `RepeatedPausesOfAllNodesCauseNoTimeout`, `simulation_short_gaps`, `paused_root_and_nodes_resend_frames` | Stricter: no death is accepted, and two expected failures must now pass. f729b76b only adds a test |
+| `repeated_pauses_kill_nodes` uses a resident tree | An expected failure before and after, so no passing check is lost. **The fixed cold case has no automatic test with real processes:** it is now the control, which runs only with `CONTROL=1`. `RepeatedPausesOfAllNodesCauseNoTimeout` simulates the same schedule on a cold tree, despite its fixture's name. The former control of 128 nodes is gone |
+| The source of 86f69589 | No logic error found. Overdue and unrenewed targets total at most 128, and overdue ones have priority. Bypassing a slow link takes one more relayed round trip |
+| The source of f729b76b | No logic error found. The scan still probes at most `clamp(node_count / 8, 64, 1216)` nodes per round, and the assignment of delegates is unchanged. **An unmeasured risk:** the scan now also runs if an outage or an overload silences all delegates. It does not exclude `starved_nodes_`, and a starved delegate's reports do not count. Within a few seconds the root can thus dial every target on a starved machine, which `select_overdue_targets` avoids because dials prolong the silence. The new test counts no dials |

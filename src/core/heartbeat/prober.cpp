@@ -196,10 +196,21 @@ IndexSet Prober::find_possible_delegates() const {
          (indirect_targets_ - find_recent_nodes(direct_rounds_));
 }
 
+// Every target has a delegate that reports, or is scanned, except in an outage. A kernel that
+// answers or refuses shows that there is none.
+IndexSet Prober::find_scan_targets() const {
+  const IndexSet delegates = sectors_.get_silent_delegates();
+  const bool is_outage = crash_checker_.get_suspects().empty() &&
+                         std::ranges::none_of(delegates.to_vector(), [&](NodeIndex node) {
+                           return links_.has_path(node);
+                         });
+  return sectors_.get_unassigned_targets(is_outage ? IndexSet() : delegates);
+}
+
 void Prober::update_scan_budget() {
   const size_t delegate_count = sectors_.get_delegate_count();
   const size_t previous_count = std::exchange(scan_.delegate_count, delegate_count);
-  if (sectors_.get_targets().empty() || sectors_.get_unassigned_targets().empty()) {
+  if (sectors_.get_targets().empty() || find_scan_targets().empty()) {
     scan_.budget = kMinScanBudget;
   } else if (delegate_count <= 2 * previous_count) {
     const uint32_t max_budget =
@@ -218,7 +229,7 @@ void Prober::continue_search() {
       if (std::ranges::count(delegates, delegate) != 0) send_indirect_probe(delegate, nodes);
     }
   }
-  const IndexSet unassigned_nodes = sectors_.get_unassigned_targets();
+  const IndexSet unassigned_nodes = find_scan_targets();
   if (unassigned_nodes.empty()) return;
   constexpr auto kStepsPerRound = static_cast<uint32_t>(kHeartbeatInterval / kBatchDelay);
   const uint32_t count = std::min(std::max(kMinScanBudget, scan_.budget / kStepsPerRound),

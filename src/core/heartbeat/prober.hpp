@@ -90,6 +90,7 @@ class Prober {
   IndexSet select_overdue_targets(const RoundOptions& options) const;
   IndexSet find_possible_delegates() const;
   void send_probes(const IndexSet& skipped_nodes);
+  IndexSet find_scan_targets() const;
   void update_scan_budget();
   void continue_search();
   std::vector<NodeIndex> find_helpers(bool includes_local_nodes) const;

@@ -47,9 +47,7 @@ void SectorMap::set_node_count(uint32_t node_count, const IndexSet& dead_nodes) 
 void SectorMap::start_round(const IndexSet& targets, const IndexSet& responsive_nodes) {
   ++round_;
   if (targets.empty() && targets_.empty() && delegates_.empty()) return;
-  const bool has_shortage =
-      std::ranges::any_of(sectors_, [&](const Sector& sector) { return is_unassigned(sector); });
-  shortage_round_count_ = has_shortage ? shortage_round_count_ + 1 : 0;
+  shortage_round_count_ = get_unassigned_targets().empty() ? 0 : shortage_round_count_ + 1;
   targets_ = targets;
   IndexSet searched_nodes;
   for (Sector& sector : sectors_) {
@@ -65,12 +63,17 @@ void SectorMap::start_round(const IndexSet& targets, const IndexSet& responsive_
   replace_silent_delegates(responsive_nodes);
 }
 
+IndexSet SectorMap::get_silent_delegates() const {
+  IndexSet nodes;
+  for (const auto& [node, delegate] : delegates_) {
+    if (round_ >= delegate.deadline_round) nodes.insert(node);
+  }
+  return nodes;
+}
+
 // In an outage no node is responsive, and the delegates remain.
 void SectorMap::replace_silent_delegates(const IndexSet& responsive_nodes) {
-  IndexSet silent_delegates;
-  for (const auto& [node, delegate] : delegates_) {
-    if (round_ >= delegate.deadline_round) silent_delegates.insert(node);
-  }
+  const IndexSet silent_delegates = get_silent_delegates();
   if (silent_delegates.empty() || silent_delegates.contains(responsive_nodes)) return;
   replaced_delegates_ |= silent_delegates;
   if (replaced_delegates_.contains(responsive_nodes)) replaced_delegates_ = silent_delegates;
@@ -168,12 +171,10 @@ bool SectorMap::is_unassigned(const Sector& sector) const {
   return !sector.delegate && targets_.intersects(sector.nodes);
 }
 
-// Silent delegates remain while no node responds. They may all have failed, so their sectors count
-// too: every target has a delegate that reports, or is left to the root's scan.
-IndexSet SectorMap::get_unassigned_targets() const {
+IndexSet SectorMap::get_unassigned_targets(const IndexSet& ignored_delegates) const {
   IndexSet nodes;
   for (const Sector& sector : sectors_) {
-    if (!sector.delegate || round_ >= delegates_.at(*sector.delegate).deadline_round) {
+    if (!sector.delegate || ignored_delegates.contains(*sector.delegate)) {
       nodes.insert(sector.nodes);
     }
   }

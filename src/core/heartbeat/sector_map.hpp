@@ -30,7 +30,10 @@ class SectorMap {
   void remove_nodes(const IndexSet& nodes);
 
   const IndexSet& get_targets() const { return targets_; }
-  IndexSet get_unassigned_targets() const;
+  // Includes the targets of `ignored_delegates`.
+  IndexSet get_unassigned_targets(const IndexSet& ignored_delegates = {}) const;
+  // Those whose reports are overdue. They remain only while no other node responds.
+  IndexSet get_silent_delegates() const;
   size_t get_delegate_count() const { return delegates_.size(); }
   std::map<NodeIndex, IndexSet> get_targets_by_delegate() const;
 

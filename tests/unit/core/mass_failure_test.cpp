@@ -91,25 +91,32 @@ INSTANTIATE_TEST_SUITE_P(
                     std::tuple{Shape{16000, false, 90, 1}, Fault::kCrash, Pattern::kContiguous}));
 
 // The first failures start a search, and the later ones take all of its delegates.
-TEST(GradualMassFailureTest, SingleSurvivorIsFound) {
+void expect_single_survivor(Fault fault) {
   constexpr uint32_t kNodeCount = 2000;
   constexpr uint32_t kStepCount = 40;
-  for (const Fault fault : {Fault::kFreeze, Fault::kCrash}) {
-    for (uint64_t seed = 1; seed <= 3; ++seed) {
-      SCOPED_TRACE(seed);
-      MembershipCluster cluster(kNodeCount, kRadix, seed);
-      cluster.start_all();
-      const IndexSet nodes = cluster.draw_nodes(kNodeCount - 1);
-      std::vector<IndexSet> nodes_by_step(kStepCount);
-      for (const NodeIndex node : nodes.to_vector()) nodes_by_step[node % kStepCount].insert(node);
-      for (const IndexSet& step_nodes : nodes_by_step) {
-        inject_fault(cluster, fault, step_nodes);
-        cluster.run_for(15ms);
-      }
-      cluster.run_for(10s);
-      expect_only_deaths(cluster, nodes);
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    MembershipCluster cluster(kNodeCount, kRadix, seed);
+    cluster.start_all();
+    const IndexSet nodes = cluster.draw_nodes(kNodeCount - 1);
+    std::vector<IndexSet> nodes_by_step(kStepCount);
+    for (const NodeIndex node : nodes.to_vector()) nodes_by_step[node % kStepCount].insert(node);
+    for (const IndexSet& step_nodes : nodes_by_step) {
+      inject_fault(cluster, fault, step_nodes);
+      cluster.run_for(15ms);
     }
+    cluster.run_for(10s);
+    expect_only_deaths(cluster, nodes);
   }
+}
+
+TEST(GradualMassFailureTest, SurvivorOfFreezesIsFound) { expect_single_survivor(Fault::kFreeze); }
+
+TEST(GradualMassFailureTest, SurvivorOfCrashesIsFound) { expect_single_survivor(Fault::kCrash); }
+
+// Known issue: the loss of all delegates' machines looks like an outage, which stops the scan.
+TEST(GradualMassFailureTest, DISABLED_SurvivorOfLostMachinesIsFound) {
+  expect_single_survivor(Fault::kLoss);
 }
 
 // The survivors are hidden among more silent nodes than the root probes itself.

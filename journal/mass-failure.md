@@ -66,3 +66,18 @@ fill the root's thread, and the simulator's timers never let it read an answer. 
 - A root that cannot dial depends on TCP's retransmission after an outage. [Done later](firewall-evidence.md).
 - `test_interrupted_start_leaves_nothing` failed once under TSan. 986 starts of a release build, killed after 4 to 30 ms, left no process. The watchdog's
   first deadline now covers a daemon that hangs before its first lease, which has the same symptom.
+
+## A failure that takes every delegate
+
+The release's promise check killed 1,999 of 2,000 local nodes, and the root declared all 2,000 dead. 22 further runs passed, and so did simulated runs in which the nodes fail at once.
+The real test signals them one after the other. With failures spread over up to 1.6 s, the simulator lost the survivor in 2,703 of 3,550 runs.
+
+The first failures start a search, and the later ones take all of its delegates. The root keeps silent delegates while no node responds, because that may be an outage. So no sector was unassigned, and the scan never ran.
+
+| Design | Result |
+|---|---|
+| Scan the sectors of all silent delegates | No survivor lost in 1,978 runs, but `SurvivorsOutlastABlackoutAtAnyMomentOfTheSearch` lost two nodes. Probably nodes that the scan finds first after an outage make the root replace delegates that are about to report |
+| **Scan them unless it may be an outage:** a delegate's kernel answers, or some port refuses | No survivor lost in 558 runs with freezes, crashes or both, and the outage tests pass |
+
+Machines that vanish look like an outage, so that case remains. The next design is the first one, with a new report timeout for the delegates when the first node answers again.
+A reviewer noted that the scan can now dial starved machines if an overload silences every delegate. `starvation` at 2,000 nodes passes its link limits with four seeds.

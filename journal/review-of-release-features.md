@@ -53,3 +53,7 @@ And the child of a dead requester may be ended before it records its start.
 
 Several machines, partitions and packet loss; a real power loss, since a killed process keeps its page cache; a resume across releases; the timing of a ULFM respawn; mpi4py;
 real MPI programs, spawns and resumes above 9 nodes; PMIx fences across the members of a cold launch, except by hand.
+
+## On 32 idle cores
+
+At b06b9cbd, 308 small runs and both runs at 2,000 nodes kept every promise. The case of all node indexes had reached index 59,139 when its 325 s ended, and was still advancing.

@@ -72,6 +72,13 @@ Observed on saturated CPUs:
 The checker's targets of 1 s and 7 s are those of small trees, so the full-size scenarios apply only the promised 10 s.
 A wrong guess: a partition that ended after a fixed 6.5 s was not fatal, because a search may take 7.6 s. It now ends at the verdict.
 
+## On 32 idle cores
+
+| Commit | Seed | Result of `check_full_size.py` at 2,000 nodes |
+|---|---|---|
+| b06b9cbd | 129686043 | 11 of 13 scenarios passed. One resent 75 frames after a pause, fixed in 86f69589. One [lost its single survivor](mass-failure.md#a-failure-that-takes-every-delegate) |
+| f1441038 | 376771296 | All 13 passed, and every promise was kept. The worst death took 7.85 s, fence failure 7.58 s, and gets 4.48 s |
+
 ## Not checked
 
 - More than one rank per node at this size, real machines, real ssh, Slurm, and any rate limit between the hosts.

@@ -108,8 +108,8 @@ or a bound on the root's children, is the next design. The simulator's 16,000-no
 16,000 x 8 passes on the work rig, with bad hosts too. Does 16,000 x 64 pass at the target's 512 ranks per core, and which phase limits it? The work rig cannot say: it has a quarter of the cores,
 and too few machines to show the cost of first contacts, or of 2.1 GB into one backup.
 
-The VM pool had at most 500 machines, so the rig was 489 four-core VMs with 33 nodes each (528 ranks per core, 137 spare nodes) and an 8-core launch host. The code is 5f8a7ff3. One launch each, with every value verified:
-**17.5 s** without faults, and **20.4 s** with `--spawn-faults 48,48,320,3s`; no daemon was paused. 16,000 x 1 took 4.9 s. The launcher exited 3 to 4 s later. The run cost 300 core-hours, of which the start was 205.
+At most 500 machines were available, so the rig was 489 four-core VMs with 33 nodes each (528 ranks per core, 137 spare nodes) and an 8-core launch host. The code is 5f8a7ff3. One launch each, with every value verified:
+**17.5 s** without faults, and **20.4 s** with `--spawn-faults 48,48,320,3s`; no daemon was paused. 16,000 x 1 took 4.9 s. The launcher exited 3 to 4 s later.
 
 I ran no floor probe. **An estimate of the limit is 3.5 s** without faults and 6.5 s with them: 0.7 s of spawns, 0.8 s in which the median machine started its ranks, 2 s for 136 MB of values per machine at 71 MB/s,
 and 3 s for the slowest host that is kept. Any design with one complete copy on that host needs 7.5 s for it, which makes the limits 8.2 and 11.2 s.
@@ -133,7 +133,7 @@ The root sent 6 MB and used 29 MB of memory. One machine was suspected twice, fo
 
 The questions for the work rig: what do the changes since 5f8a7ff3 gain at 2,000 x 64 and 16,000 x 8, and with 2.1 GB for the backup? Does a mass failure still lose no healthy node, and does 16,000 x 64 now finish at 2,048 ranks per core?
 
-250 two-core VMs; the launches of 16,000 nodes had an 8-core launch host of their own. This set of VMs was faster than the earlier ones. The run cost 82 core-hours. Seconds, in the order of the launches:
+250 two-core VMs; the launches of 16,000 nodes had an 8-core launch host of their own. This set of VMs was faster than the earlier ones. Seconds, in the order of the launches:
 
 | Launch | 30c9d49d | 5f8a7ff3 | 6355b8a3 |
 |---|---|---|---|

@@ -54,6 +54,20 @@ uint32_t find_component(const wire::TicketT& ticket) {
   return 0;
 }
 
+// `nodes add` may run outside the tree's job, where srun would request an allocation, or in
+// another.
+std::vector<std::string> get_job_environment(const wire::TreeOptionsT& options) {
+  std::vector<std::string> environment = os::get_environment();
+  if (os::find_variable(environment, "SLURM_JOB_ID").value_or("") == options.slurm_job_id) {
+    return environment;
+  }
+  std::erase_if(environment, [](const std::string& entry) {
+    return entry.starts_with("SLURM_") && !entry.starts_with("SLURM_CONF");
+  });
+  environment.push_back("SLURM_JOB_ID=" + options.slurm_job_id);
+  return environment;
+}
+
 // A variable that the task prolog sets to its inherited value is undetectable, so the step inherits
 // only what the ranks inherit. srun always exports SLURM_*, and parses commas and quotes in names.
 bool is_exported(const wire::SlurmStepT& step, std::string_view name) {
@@ -150,9 +164,9 @@ SlurmSpawner::Step::Step(wire::SlurmStepT step_spec, Scheduler& scheduler)
       stall_timer(scheduler) {}
 
 void SlurmSpawner::start_step(wire::SlurmStepT spec) {
-  spec.srun_environment =
-      make_srun_environment(os::get_environment(), find_component(*spec.ticket),
-                            tolerates_failures(spec) || spec.ticket->options->is_resident);
+  spec.srun_environment = make_srun_environment(
+      get_job_environment(*spec.ticket->options), find_component(*spec.ticket),
+      tolerates_failures(spec) || spec.ticket->options->is_resident);
   Step& step = steps_.emplace_back(std::move(spec), scheduler_);
   step.srun.emplace(
       context_, make_srun_command(step.spec), step.spec.srun_environment, make_frame(step.spec),

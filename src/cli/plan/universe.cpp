@@ -138,7 +138,6 @@ void set_resident_universe(const RunRequest& request, const wire::TreeDescriptio
                            LaunchPlan& plan) {
   const IndexSet nodes = IndexSet({0, static_cast<uint32_t>(tree.hosts.size())}) -
                          IndexSet::from_wire(tree.dead_nodes) -
-                         IndexSet::from_wire(tree.drained_nodes) -
                          IndexSet::from_wire(tree.reserve_nodes);
   const bool is_launch_host = is_this_machine(tree.launch_host);
   uint32_t universe_size = 0;

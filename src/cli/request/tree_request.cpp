@@ -70,6 +70,9 @@ std::unique_ptr<wire::TreeOptionsT> make_tree_options(const TreeRequest& request
   options->last_port = request.port_range.last;
   options->interface = is_local && request.interface.empty() ? "lo" : request.interface;
   options->nodes_per_host = request.nodes_per_host;
+  if (spawn_method == wire::SpawnMethod::Slurm) {
+    options->slurm_job_id = os::find_variable(os::get_environment(), "SLURM_JOB_ID").value_or("");
+  }
   for (const HostList& hosts : request.slurm_components) {
     auto& component =
         options->slurm_components.emplace_back(std::make_unique<wire::SlurmComponentT>());

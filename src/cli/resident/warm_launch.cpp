@@ -87,8 +87,8 @@ int print_job_ids(std::span<const JobPlan> jobs) {
 // 0 unless the request leaves the numbers of ranks per node to the tree.
 uint32_t get_reshape_run_size(const PlacementRequest& request) {
   const bool fills_nodes = request.node_count && request.distribution == Distribution::kPackedBlock;
-  if ((!request.rank_count && !request.node_count) || request.ranks_per_node || fills_nodes ||
-      request.keeps_rank_counts || !request.programs.empty() || !request.cpu_demands.empty() ||
+  if (request.ranks_per_node || fills_nodes || request.keeps_rank_counts ||
+      !request.programs.empty() || !request.cpu_demands.empty() ||
       request.distribution == Distribution::kArbitrary ||
       request.distribution == Distribution::kSequential) {
     return 0;
@@ -164,7 +164,7 @@ wire::SubmitOptionsT make_submit_options(const RunRequest& request, const Launch
           .launch_timeout_ms = plan.tree.launch_timeout_ms,
           .name = request.job_name,
           .reshape_run_size = get_reshape_run_size(request.placement),
-          .keeps_node_count = request.placement.node_count.has_value(),
+          .keeps_node_count = request.placement.node_count || !request.placement.rank_count,
           .priority = request.priority,
           .excluded_hosts = list_host_names(request.placement.excluded_hosts)};
 }

@@ -7,6 +7,7 @@ namespace {
 
 // Of a node whose command has ended before it named the host. No host has this name.
 constexpr char kUnnamedHost = '?';
+constexpr const char* kRegularNodeCountKey = "regular_node_count";
 
 // RootConnection restores both vectors.
 void compact_description(wire::TreeDescriptionT& description) {
@@ -40,7 +41,25 @@ std::vector<uint32_t> TreeNodes::list_slot_counts() const {
   return {counts.begin(), counts.begin() + root_.control_tree.mesh.get_voter_end()};
 }
 
+// Joins first refill the reserve, and then enlarge the tree.
+void TreeNodes::update_regular_node_count() {
+  const uint32_t spare_count = description_.spare_node_count;
+  if (spare_count == 0) return;
+  ControlTree& tree = root_.control_tree;
+  uint32_t& node_count = description_.regular_node_count;
+  if (const Frame* record = tree.records.find_record(kRegularNodeCountKey)) {
+    node_count = unpack_header<wire::RegularNodeCountT>(*record).value().node_count;
+  }
+  const uint32_t live_count =
+      (IndexSet({0, tree.mesh.get_voter_end()}) - tree.mesh.get_view().dead_nodes).size();
+  if (live_count <= node_count + spare_count) return;
+  node_count = live_count - spare_count;
+  tree.records.set_record(kRegularNodeCountKey,
+                          make_frame(wire::RegularNodeCountT{.node_count = node_count}));
+}
+
 void TreeNodes::update_pool() {
+  update_regular_node_count();
   queue_.update_nodes({.slot_counts = list_slot_counts(),
                        .regular_node_count = description_.regular_node_count,
                        .spare_node_count = description_.spare_node_count});

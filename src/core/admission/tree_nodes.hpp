@@ -32,6 +32,7 @@ class TreeNodes {
  private:
   JoinCoordinator::Ports make_join_ports();
   Frame make_contacts_frame(IndexRange nodes) const;
+  void update_regular_node_count();
   void add_promoted_nodes(IndexRange nodes);
 
   Root& root_;

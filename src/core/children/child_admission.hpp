@@ -15,6 +15,7 @@ namespace banyan {
 
 class ChildAdmission {
  public:
+  using RankCounts = std::map<NodeIndex, uint32_t>;
   struct Owner {
     SlotPool& pool;
     const JobMap* held_map = nullptr;  // null once its own slots are free
@@ -39,9 +40,10 @@ class ChildAdmission {
   // Call when Owner::held_map has changed.
   void update_slots(JobId owner_id);
   void handle_finished_child(const wire::JobSpecT& spec, const wire::JobFinishedT& result);
+  // By owner.
+  const std::map<JobId, RankCounts>& get_borrowed_counts() const { return borrowed_counts_; }
 
  private:
-  using RankCounts = std::map<NodeIndex, uint32_t>;
   // Of an owner and its spawned jobs.
   struct Usage {
     RankCounts held_counts;

@@ -21,9 +21,9 @@ struct CoordinatorPorts {
   // The suspects, without nodes whose first answer is not yet due.
   std::function<IndexSet()> get_silent_nodes = get_suspects;
   // The job's slots are free, but its output may not be consumed yet. cause_nodes is as in its
-  // result.
-  std::function<void(JobId, const IndexSet& cause_nodes)> on_ranks_exited = [](JobId,
-                                                                               const IndexSet&) {};
+  // result, and nullopt unless it has failed.
+  std::function<void(JobId, const std::optional<IndexSet>& cause_nodes)> on_ranks_exited =
+      [](JobId, const std::optional<IndexSet>&) {};
   // Precedes the run's result, unless another node's refusal has ended the run.
   std::function<void(NodeIndex, const wire::JobRefusedT&)> on_refusal =
       [](NodeIndex, const wire::JobRefusedT&) {};

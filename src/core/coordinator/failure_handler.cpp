@@ -134,7 +134,9 @@ void FailureHandler::handle_lost_nodes(JobRun& run, const IndexSet& newly_dead_n
   const IndexSet lost_nodes = newly_dead_nodes & run.job.map.get_all_nodes();
   if (lost_nodes.empty()) return;
   run.result.may_have_live_ranks |= run.phase != RunPhase::kPreparing;
-  if (run.phase != RunPhase::kPreparing) terminator_.wait_for_leases(run, lost_nodes);
+  if (run.phase != RunPhase::kPreparing || has_node_output_files(run.job.spec)) {
+    terminator_.wait_for_leases(run, lost_nodes);
+  }
   if (run.phase == RunPhase::kPreparing && run.failures.empty() && is_spawned(run.job.spec)) {
     for (const NodeIndex node : lost_nodes.to_vector()) {
       run.family.rank_limits.emplace_back(node, 0);

@@ -60,8 +60,9 @@ void JobCoordinator::add_vote_handlers() {
   votes.add_handler<wire::RanksExited>([this](const VoteKey& key, const wire::RanksExited&) {
     if (const JobRun* run = runs_.find_run(key.job_id)) {
       ports_.on_ranks_exited(
-          key.job_id, run->failures.empty() ? IndexSet()
-                                            : IndexSet::from_wire(run->failures.get_cause().nodes));
+          key.job_id, run->failures.empty()
+                          ? std::nullopt
+                          : std::optional(IndexSet::from_wire(run->failures.get_cause().nodes)));
     }
   });
   votes.add_handler<wire::SyncPointReached>(
@@ -255,7 +256,7 @@ void JobCoordinator::restore_jobs() {
 }
 
 void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
-  const Job* job = job_table_.add_job(records_.get_spec(record.job_id));
+  const Job* job = job_table_.add_job(records_.get_spec(record.job_id), /*is_restored=*/true);
   if (job == nullptr) return;
   JobRun& run = add_run(*job, Duration(record.launch_timeout_us), age);
   records_.restore_state(run, record);

@@ -155,7 +155,7 @@ void RunTerminator::finish_job(JobRun& run) {
                            !run.family.child_ids.empty();
   if (run.is_finish_deferred) {
     // Its steps end with its script.
-    if (run.job.spec.reserves_slots) ports_.on_ranks_exited(run.job.id, {});
+    if (run.job.spec.reserves_slots) ports_.on_ranks_exited(run.job.id, std::nullopt);
     // With FailurePolicy::Auto, only a node with a live rank ends the job after a node's loss. None
     // is left, and a child may be waiting for a connection to a lost rank.
     const IndexSet lost_ranks = run.failed_ranks & run.job.map.get_ranks(run.get_lost_nodes());

@@ -32,11 +32,14 @@ IndexSet SuccessorSearch::get_hosts(int64_t doubling_count) const {
   const uint32_t stride = get_ring_stride(node_count);
   std::vector<IndexRange> hosts;
   NodeIndex low_node = 0;
+  NodeIndex spread_node = 0;
   for (uint32_t index = 0; index < count; ++index, ++low_node) {
     low_node = nodes.find_next(low_node).value_or(low_node);
-    const NodeIndex spread_node = nodes.find_next(index * stride % node_count).value_or(low_node);
+    // A death changes only one host, so nodes with different views mostly agree.
+    while (!nodes.contains(spread_node)) spread_node = (spread_node + stride) % node_count;
     hosts.push_back({low_node, low_node + 1});
     hosts.push_back({spread_node, spread_node + 1});
+    spread_node = (spread_node + stride) % node_count;
   }
   return IndexSet::from_ranges(std::move(hosts));
 }

@@ -41,15 +41,16 @@ void FinishReporter::schedule_report() {
   });
 }
 
-// A report that waits at a paused ancestor is rejected once this node is dead. A node in another
-// subtree of the root therefore repeats an unacknowledged one as its own.
+// A report that waits at a paused ancestor is rejected once this node is dead, and one that waits
+// at a root is lost if that is replaced. A node in another subtree of the root therefore repeats an
+// unacknowledged one as its own.
 void FinishReporter::schedule_relay() {
   constexpr std::chrono::milliseconds kAcknowledgementTimeout{200};
   relay_timer_.start(kAcknowledgementTimeout, [this, sequence = last_sequence_] {
     Mesh& mesh = tree_.mesh;
     if (last_sequence_ > sequence) schedule_relay();
     if (tree_.reporter.get_acknowledged_sequence(Lane::kEvents) >= sequence ||
-        mesh.get_control_parent() == kRootNode) {
+        (mesh.get_control_parent() == kRootNode && !mesh.get_node_table().is_resident())) {
       return;
     }
     if (const auto relay = find_relay_node(mesh)) {

@@ -119,6 +119,8 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
   }
   start_span(run);
   run.is_first_job = !std::exchange(has_received_job_, true);
+  // A dead node would remove the output of the retry that has replaced this run.
+  if (has_node_output_files(spec)) wait_for_lease_();
   host_->prepare_job(*job, [this, &run](const std::optional<LaunchError>& error) {
     if (run.phase != Phase::kPreparing) return;
     run.phase = Phase::kPrepared;

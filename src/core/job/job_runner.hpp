@@ -25,6 +25,8 @@ class JobRunner : public RankEvents {
 
   // Must be called before the first frame is delivered.
   void set_rank_host(RankHost& host) { host_ = &host; }
+  // As Node::wait_for_lease. It precedes a preparation that changes files.
+  void set_lease_guard(std::function<void()> guard) { wait_for_lease_ = std::move(guard); }
   // `handler` runs before the first local rank of each job starts.
   void set_start_handler(std::function<void()> handler) { start_handler_ = std::move(handler); }
   // The root keeps a job that fails the check waiting, unless it would be the node's only one.
@@ -132,6 +134,7 @@ class JobRunner : public RankEvents {
   JobTable& job_table_;
   StatisticsSource get_statistics_;
   RankHost* host_ = nullptr;
+  std::function<void()> wait_for_lease_ = [] {};
   std::function<void()> start_handler_;
   CapacityCheck check_capacity_;
   StdioRelay stdio_relay_;

@@ -15,14 +15,17 @@ IndexSet JobTable::get_entered_ranks(JobId job_id) const {
   return ranks;
 }
 
-const Job* JobTable::add_job(const wire::JobSpecT& spec) {
+const Job* JobTable::add_job(const wire::JobSpecT& spec, bool is_restored) {
   auto map = JobMap::from_blocks(spec.map);
   if (!map || jobs_.contains(spec.job_id)) return nullptr;
   Job& job = jobs_[spec.job_id];
   job.id = spec.job_id;
   job.spec = spec;
   job.map = std::move(*map);
-  if (self_ == kRootNode) job.spec.shared_rank_count = update_rank_counts(job.map, 1);
+  if (self_ == kRootNode) {
+    const uint32_t shared_rank_count = update_rank_counts(job.map, 1);
+    if (!is_restored) job.spec.shared_rank_count = shared_rank_count;
+  }
   IndexSet local_ranks = job.map.get_ranks(self_);
   if (!local_ranks.empty()) job.first_node_rank = find_free_node_ranks(local_ranks.size());
   job.local_ranks = std::move(local_ranks);

@@ -53,6 +53,12 @@ inline bool is_spawned(const wire::JobSpecT& spec) {
   return spec.child && !spec.child->has_launcher;
 }
 
+// Whether its nodes replace and remove files while they prepare it.
+inline bool has_node_output_files(const wire::JobSpecT& spec) {
+  const auto is_file = [](const std::string& path) { return !path.empty() && path != "/dev/null"; };
+  return is_file(spec.stdout_path) || is_file(spec.stderr_path);
+}
+
 // The run whose launcher and slots the job uses.
 inline JobId get_owner_id(const Job& job) {
   return is_spawned(job.spec) ? job.spec.child->owner_run_id : job.id;
@@ -95,8 +101,8 @@ class JobTable {
   IndexSet get_entered_ranks(JobId job_id) const;
 
   // Returns nullptr if spec.map is invalid or spec.job_id is in use. On the root, it sets
-  // shared_rank_count in the job's copy of `spec`.
-  const Job* add_job(const wire::JobSpecT& spec);
+  // shared_rank_count in the job's copy of `spec`, unless an earlier root has decided that.
+  const Job* add_job(const wire::JobSpecT& spec, bool is_restored = false);
   // `rank` has finalized libbanyan. Ignores a rank that has already ended.
   void finalize_local_rank(JobId job_id, Rank rank);
   // `rank` has died with its program, although its own process has not exited.

@@ -18,7 +18,9 @@ TreeHosts::TreeHosts(const Mesh& mesh, RecordStore& records, const wire::TreeDes
     const auto name_index = names_.add_name(host.name);
     for (const NodeIndex node : (IndexSet::from_wire(host.nodes) & added_nodes).to_vector()) {
       names_.assign_name(node, name_index);
-      slot_counts_[node] = host.slot_count;
+      for (const wire::SlotCountChange& change : host.slot_counts) {
+        if (change.first_node() <= node) slot_counts_[node] = change.slot_count();
+      }
     }
     added_hosts_.emplace(host.name, AddedHost{host, name_index});
   }
@@ -47,7 +49,9 @@ void TreeHosts::add_node(NodeIndex node, const wire::StartedDaemonT& daemon) {
   }
   nodes.insert(node);
   host.nodes = nodes.to_wire();
-  host.slot_count = daemon.slot_count;
+  if (host.slot_counts.empty() || host.slot_counts.back().slot_count() != daemon.slot_count) {
+    host.slot_counts.emplace_back(node, daemon.slot_count);
+  }
   host.max_live_count = std::max(host.max_live_count, (nodes - mesh_.get_view().dead_nodes).size());
   names_.assign_name(node, entry->second.name_index);
   slot_counts_.at(node) = daemon.slot_count;

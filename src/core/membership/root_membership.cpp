@@ -259,7 +259,10 @@ void RootMembership::end_outage() {
 void RootMembership::run_update() {
   if (election_) return;
   if (std::exchange(has_outage_ended_, false)) callbacks_.on_outage_ended();
-  if (propose_change() || is_urgent_heartbeat_due()) send_extra_heartbeat();
+  if (propose_change() || is_urgent_heartbeat_due() ||
+      (requested_joins_ && sent_sequence_ < joins_request_sequence_)) {
+    send_extra_heartbeat();
+  }
 }
 
 bool RootMembership::is_urgent_heartbeat_due() const {
@@ -281,7 +284,16 @@ IndexSet RootMembership::find_timed_out_nodes(Duration timeout) const {
 void RootMembership::request_joins(Joins joins) {
   if (is_fenced_out_) return;
   requested_joins_ = std::move(joins);
+  joins_request_sequence_ = sent_sequence_ + 1;
   update_timer_.start({}, [this] { run_update(); });
+}
+
+// Silent nodes that became voters could leave the tree without a quorum.
+bool RootMembership::can_propose_joins() const {
+  if (!requested_joins_) return false;
+  const Sequence sequence = std::max(joins_request_sequence_, state_.get_cutoff(kSuspicionTimeout));
+  return state_.answers.find_nodes_since(sequence).contains(context_.get_live_nodes() -
+                                                            context_.get_voters());
 }
 
 bool RootMembership::propose_change() {
@@ -291,7 +303,7 @@ bool RootMembership::propose_change() {
     return false;
   }
   if (propose_deaths()) return true;
-  if (!requested_joins_) return false;
+  if (!can_propose_joins()) return false;
   check_invariant(*requested_joins_ > context_.view.joins, "joins only advance");
   state_.proposed_joins = std::exchange(requested_joins_, std::nullopt);
   proposal_sequence_ = sent_sequence_ + 1;
@@ -460,6 +472,7 @@ void RootMembership::record_answers(NodeIndex sender, const SequenceTable& answe
     end_outage();
   }
   if (lease_) commit_heartbeats();
+  if (can_propose_joins()) update_timer_.start({}, [this] { run_update(); });
   // kBatchDelay only waits for further answers, and the next outage may begin before it ends.
   if (is_urgent_heartbeat_due() && state_.answers.find_nodes_since(state_.sequence)
                                        .contains(context_.get_live_nodes() - stale_nodes_)) {

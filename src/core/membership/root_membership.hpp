@@ -27,7 +27,8 @@ class RootMembership final : public Membership {
   void record_confirmation(const IndexSet& nodes, TimePoint request_time,
                            std::function<void()> on_recorded);
   // In a resident tree, once its first view is published: a later view will have `joins`, unless
-  // this root is replaced. They must follow those of the current view.
+  // this root is replaced. They must follow those of the current view, and wait until each joining
+  // node has answered a later heartbeat or is dead.
   void request_joins(Joins joins);
   // The live nodes that have left several rounds unanswered.
   IndexSet get_silent_nodes() const { return find_silent_nodes(membership::kRootTimeout); }
@@ -68,6 +69,7 @@ class RootMembership final : public Membership {
   void end_outage();
   void run_update();
   bool is_urgent_heartbeat_due() const;
+  bool can_propose_joins() const;
   // These return whether the state has changed, so that the nodes need a heartbeat.
   bool propose_change();
   bool propose_deaths();
@@ -94,9 +96,10 @@ class RootMembership final : public Membership {
   std::optional<Joins> requested_joins_;
   bool are_nodes_suspended_ = false;
   bool is_fenced_out_ = false;
-  membership::Sequence first_sequence_ = 1;     // of the elected phase
-  membership::Sequence proposal_sequence_ = 0;  // the first that carries the open proposal
-  membership::Sequence deferral_sequence_ = 0;  // and the newest confirmation
+  membership::Sequence first_sequence_ = 1;          // of the elected phase
+  membership::Sequence proposal_sequence_ = 0;       // the first that carries the open proposal
+  membership::Sequence deferral_sequence_ = 0;       // and the newest confirmation
+  membership::Sequence joins_request_sequence_ = 0;  // the first after request_joins
   membership::Sequence sent_sequence_ = 0;
   // Among the answers that have arrived since round_timer_ last ended a round or prolonged it.
   std::optional<membership::Sequence> newest_answered_sequence_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/job/slot_allocation.hpp"
+
 namespace banyan {
 namespace {
 
@@ -42,42 +44,88 @@ void JobAdmission::admit_steps() {
   }
 }
 
+bool JobAdmission::start_or_wait_for_slots(QueuedJob& job) {
+  const bool is_ready = context_.jobs.waiting_jobs.contains(job.get_queue_key()) &&
+                        is_waiting_for_slots(job) &&
+                        context_.ports.can_start_job(job.entry.submission_id);
+  const auto nodes = is_ready ? nodes_.select_usable_nodes(job) : std::nullopt;
+  if (!nodes) return false;
+  if (auto blocks = context_.pool->choose_nodes(
+          job.shape, job.get_resource_class(), context_.get_options(job).reshape_run_size, *nodes,
+          /*prefers_own_nodes=*/false, [this] { return context_.root->jobs.get_silent_nodes(); })) {
+    starter_.start_run(job, std::move(*blocks));
+  }
+  return true;
+}
+
+// An owner's borrowed slots can return while it waits, if it has a spawned job that does not wait.
+bool JobAdmission::can_fit_after_spawned_jobs(std::span<QueuedJob* const> jobs,
+                                              const std::set<JobId>& submitter_ids) const {
+  std::set<JobId> waiting_ids;
+  for (const JobId submitter_id : submitter_ids) {
+    for (const Job* job = context_.root->job_table.find_job(submitter_id);
+         job != nullptr && is_spawned(job->spec);
+         job = context_.root->job_table.find_job(job->spec.child->parent_run_id)) {
+      waiting_ids.insert(job->id);
+    }
+  }
+  std::map<NodeIndex, uint32_t> returning_counts;
+  for (const auto& [owner_id, counts] : context_.child_admission->get_borrowed_counts()) {
+    if (std::ranges::all_of(context_.root->jobs.get_child_jobs().list_spawned_jobs(owner_id),
+                            [&](JobId job_id) { return waiting_ids.contains(job_id); })) {
+      continue;
+    }
+    for (const auto& [node, count] : counts) returning_counts[node] += count;
+  }
+  return !returning_counts.empty() && std::ranges::any_of(jobs, [&](const QueuedJob* job) {
+    const IndexSet nodes = nodes_.select_usable_nodes(*job).value_or(IndexSet());
+    auto slot_counts = context_.pool->get_free_slot_counts(nodes, job->get_resource_class());
+    for (const auto& [node, count] : returning_counts) {
+      if (nodes.contains(node)) slot_counts[node] += count;
+    }
+    return allocate_slots(job->shape, slot_counts, context_.get_options(*job).reshape_run_size)
+        .has_value();
+  });
+}
+
 // A running job holds its slots until the attached jobs that its ranks have submitted end. These
-// children therefore precede all other jobs, which may be waiting for those slots. If every run has
-// a child and no child fits, the newest can never start. Returns false while a child waits.
+// children and their dependencies therefore precede all other jobs, which may be waiting for those
+// slots. If every run has a child and none of that work can start, the newest child never will.
+// Returns false while some of it waits for slots.
 bool JobAdmission::admit_child_jobs() {
   std::erase_if(context_.jobs.child_jobs, [this](const auto& entry) {
     return !context_.jobs.all_jobs.contains(entry.second);
   });
   std::set<JobId> blocked_runs;
+  std::set<JobId> submitter_ids;
+  std::vector<QueuedJob*> jobs_without_slots;
   QueuedJob* newest_waiting_job = nullptr;
   for (const auto& [order, job_id] : context_.jobs.child_jobs) {
     QueuedJob& job = context_.jobs.all_jobs.at(job_id);
     const JobId parent_id = context_.find_owner_run(job.entry.spec->parent_job_id);
     if (!context_.jobs.running_jobs.contains(parent_id)) continue;
     if (!job.run_map && !job.entry.spec->is_step) {
-      const bool is_ready = context_.jobs.waiting_jobs.contains(job.get_queue_key()) &&
-                            is_waiting_for_slots(job) &&
-                            context_.ports.can_start_job(job.entry.submission_id);
-      const auto nodes = is_ready ? nodes_.select_usable_nodes(job) : std::nullopt;
-      if (!nodes) continue;
-      if (auto blocks = context_.pool->choose_nodes(
-              job.shape, job.get_resource_class(), context_.get_options(job).reshape_run_size,
-              *nodes,
-              /*prefers_own_nodes=*/false,
-              [this] { return context_.root->jobs.get_silent_nodes(); })) {
-        starter_.start_run(job, std::move(*blocks));
-      } else {
-        newest_waiting_job = &job;
+      bool waits_for_runs = true;
+      for (QueuedJob* unblocked_job : dependencies_.list_unblocked_jobs(job)) {
+        if (unblocked_job->run_map) continue;
+        if (unblocked_job->entry.spec->is_step || !start_or_wait_for_slots(*unblocked_job)) {
+          waits_for_runs = false;
+        } else if (!unblocked_job->run_map) {
+          jobs_without_slots.push_back(unblocked_job);
+        }
       }
+      if (!waits_for_runs) continue;
+      if (!job.run_map) newest_waiting_job = &job;
     }
     blocked_runs.insert(parent_id);
+    submitter_ids.insert(job.entry.spec->parent_job_id);
   }
-  if (newest_waiting_job == nullptr) return true;
   const auto is_blocked = [&](const auto& entry) {
     return blocked_runs.contains(entry.first) && !entry.second->entry.is_cancelled;
   };
-  if (std::ranges::all_of(context_.jobs.running_jobs, is_blocked)) {
+  if (newest_waiting_job != nullptr &&
+      std::ranges::all_of(context_.jobs.running_jobs, is_blocked) &&
+      !can_fit_after_spawned_jobs(jobs_without_slots, submitter_ids)) {
     outcomes_.finish_job(
         *newest_waiting_job,
         {.exit_status = kLaunchFailureStatus,
@@ -86,8 +134,9 @@ bool JobAdmission::admit_child_jobs() {
              "wait for jobs which they have submitted. Start those with --reserve and "
              "omit --tree here, or run fewer of them at once",
              newest_waiting_job->shape.get_rank_count())});
+    return false;
   }
-  return false;
+  return jobs_without_slots.empty();
 }
 
 // A job that waits for anything but slots or its launcher lets later ones pass. One that waits for

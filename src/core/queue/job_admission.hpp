@@ -14,10 +14,12 @@ namespace banyan {
 class JobAdmission {
  public:
   JobAdmission(QueueContext& context, NodeSelector& nodes, const JobSignals& signals,
-               JobOutcomes& outcomes, OversizedJobs& oversized_jobs, RunStarter& starter)
+               const JobDependencies& dependencies, JobOutcomes& outcomes,
+               OversizedJobs& oversized_jobs, RunStarter& starter)
       : context_(context),
         nodes_(nodes),
         signals_(signals),
+        dependencies_(dependencies),
         outcomes_(outcomes),
         oversized_jobs_(oversized_jobs),
         starter_(starter) {}
@@ -29,11 +31,16 @@ class JobAdmission {
  private:
   bool is_waiting_for_slots(const QueuedJob& job) const;
   void admit_steps();
+  // Returns false if the job waits for anything but slots.
+  bool start_or_wait_for_slots(QueuedJob& job);
+  bool can_fit_after_spawned_jobs(std::span<QueuedJob* const> jobs,
+                                  const std::set<JobId>& submitter_ids) const;
   bool admit_child_jobs();
 
   QueueContext& context_;
   NodeSelector& nodes_;
   const JobSignals& signals_;
+  const JobDependencies& dependencies_;
   JobOutcomes& outcomes_;
   OversizedJobs& oversized_jobs_;
   RunStarter& starter_;

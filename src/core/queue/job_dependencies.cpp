@@ -48,6 +48,27 @@ bool JobDependencies::is_blocked(SubmissionId submission_id) const {
          !context_.ledger.find_submission(submission_id)->get_options().dependency_failure.empty();
 }
 
+std::vector<QueuedJob*> JobDependencies::list_unblocked_jobs(QueuedJob& job) const {
+  std::vector<QueuedJob*> unblocked_jobs;
+  std::set<SubmissionId> visited_submissions;
+  for (std::vector<QueuedJob*> stack{&job}; !stack.empty();) {
+    QueuedJob* next_job = stack.back();
+    stack.pop_back();
+    const SubmissionId submission_id = next_job->entry.submission_id;
+    if (!graph_.has_submission(submission_id)) {
+      unblocked_jobs.push_back(next_job);
+    } else if (visited_submissions.insert(submission_id).second) {
+      for (const JobId job_id : graph_.get_dependencies(submission_id)) {
+        if (QueuedJob* dependency = context_.jobs.find_job(job_id)) stack.push_back(dependency);
+      }
+    }
+  }
+  std::ranges::sort(unblocked_jobs, {}, &QueuedJob::get_queue_key);
+  const auto duplicates = std::ranges::unique(unblocked_jobs);
+  unblocked_jobs.erase(duplicates.begin(), duplicates.end());
+  return unblocked_jobs;
+}
+
 void JobDependencies::resolve_dependents(const wire::JobEntryT& entry) {
   const std::vector<SubmissionId> submission_ids = graph_.remove_job(entry.job_id);
   if (submission_ids.empty()) return;

@@ -24,6 +24,9 @@ class JobDependencies {
   std::optional<std::string> check_dependencies(const wire::SubmitOptionsT& options);
   void add_dependencies(SubmissionId submission_id);
   bool is_blocked(SubmissionId submission_id) const;
+  // `job` if it has no unfinished dependency. Otherwise its direct and indirect dependencies that
+  // have none.
+  std::vector<QueuedJob*> list_unblocked_jobs(QueuedJob& job) const;
   void resolve_dependents(const wire::JobEntryT& entry);
   // Ends the loaded jobs whose dependencies have failed.
   void fail_loaded_dependents();

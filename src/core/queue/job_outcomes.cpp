@@ -85,7 +85,19 @@ void JobOutcomes::close_reservation(QueuedJob& job) {
   }
 }
 
+// A retry is queued only with the run's result, which waits for the launcher to consume the output.
+// No later job may take the slots meanwhile, unless the launcher is stopped or its reader is slow.
+void JobOutcomes::free_slots_after_failure(QueuedJob& job) {
+  constexpr std::chrono::seconds kOutputTimeout{1};
+  if (job.entry.is_cancelled || job.entry.retry_count >= job.entry.spec->max_retry_count) {
+    free_slots(job);
+  } else {
+    job.slot_timer.start_unless_pending(kOutputTimeout, [this, &job] { free_slots(job); });
+  }
+}
+
 void JobOutcomes::free_slots(QueuedJob& job) {
+  job.slot_timer.cancel();
   if (!job.run_map || std::exchange(job.has_freed_slots, true)) return;
   context_.get_pool(job).free_slots(*job.run_map);
   context_.child_admission->update_slots(job.get_run_id());

@@ -32,6 +32,7 @@ class JobOutcomes {
   // Ends the steps, and refuses later ones.
   void close_reservation(QueuedJob& job);
   void free_slots(QueuedJob& job);
+  void free_slots_after_failure(QueuedJob& job);
   void end_run(QueuedJob& job, wire::JobFinishedT result);
   void record_shortage(NodeIndex node, const wire::JobRefusedT& refusal);
   void end_attempt(QueuedJob& job, const wire::JobFinishedT& result);

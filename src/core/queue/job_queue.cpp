@@ -36,10 +36,10 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
     observe_run_frame(run_id, frame);
     route_frame(run_id, frame);
   };
-  ports.on_ranks_exited = [this](JobId run_id, const IndexSet& cause_nodes) {
+  ports.on_ranks_exited = [this](JobId run_id, const std::optional<IndexSet>& cause_nodes) {
     QueuedJob* job = context_.jobs.find_running_job(run_id);
     if (job == nullptr) return;
-    nodes_.avoid_nodes(*job, cause_nodes);
+    if (cause_nodes) nodes_.avoid_nodes(*job, *cause_nodes);
     if (job->reservation) {
       outcomes_.close_reservation(*job);  // its slots are in use until the run has finished
       return;
@@ -50,7 +50,7 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
           job->run_map->get_all_nodes(), make_frame(wire::ReleaseStoreT{.job_id = run_id}),
           Durability::kTransient);
     }
-    outcomes_.free_slots(*job);
+    cause_nodes ? outcomes_.free_slots_after_failure(*job) : outcomes_.free_slots(*job);
   };
   ports.on_refusal = std::bind_front(&JobOutcomes::record_shortage, &outcomes_);
   ports.is_output_pending = [this](JobId run_id) {
@@ -120,9 +120,7 @@ void JobQueue::attach_root(Root& root, std::vector<uint32_t> slot_counts) {
     for (const auto& [run_id, job] : context_.jobs.running_jobs) {
       input_.report_input_progress(*job);
     }
-    if (!context_.is_admitting) return;
-    oversized_jobs_.refuse_oversized_jobs();
-    admission_.schedule_admission();
+    reconsider_waiting_jobs();
   });
 }
 
@@ -384,18 +382,20 @@ void JobQueue::route_frame(JobId run_id, const Frame& frame) {
 void JobQueue::update_nodes(ResidentNodes nodes) {
   context_.pool->update_nodes(std::move(nodes));
   nodes_.clear_caches();
-  for (const auto& [key, job] : context_.jobs.waiting_jobs) job->needs_drained_node = false;
-  // It cancels the refusals of the jobs that fit again.
-  if (context_.is_admitting && oversized_jobs_.has_deferred_refusals()) {
-    oversized_jobs_.refuse_oversized_jobs();
-  }
-  admission_.schedule_admission();
+  reconsider_waiting_jobs();
 }
 
 void JobQueue::set_nodes_drained(const IndexSet& nodes, bool is_drained) {
   context_.pool->set_drained(nodes, is_drained,
                              is_drained ? "banyan nodes drain" : "banyan nodes resume");
+  reconsider_waiting_jobs();
+}
+
+// It also cancels the deferred refusals of the jobs that fit again.
+void JobQueue::reconsider_waiting_jobs() {
   for (const auto& [key, job] : context_.jobs.waiting_jobs) job->needs_drained_node = false;
+  if (!context_.is_admitting) return;
+  oversized_jobs_.refuse_oversized_jobs();
   admission_.schedule_admission();
 }
 

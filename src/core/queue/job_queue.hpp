@@ -94,6 +94,8 @@ class JobQueue {
   ChildAdmission::Ports make_child_ports();
   // Ends the attempts that an earlier tree has left, and the jobs whose dependencies have failed.
   void resolve_loaded_jobs();
+  // After each change of the nodes.
+  void reconsider_waiting_jobs();
   QueuedJob& track_job(wire::JobEntryT& entry, Duration age);
   void attach_step(QueuedJob& job);
   void add_remaining_slots(const JobMap& submitted_map);
@@ -113,7 +115,8 @@ class JobQueue {
   JobOutcomes outcomes_{context_, notifier_, nodes_, dependencies_, submissions_};
   OversizedJobs oversized_jobs_{context_, nodes_, outcomes_};
   RunStarter starter_{context_, notifier_, signals_};
-  JobAdmission admission_{context_, nodes_, signals_, outcomes_, oversized_jobs_, starter_};
+  JobAdmission admission_{context_,  nodes_,          signals_, dependencies_,
+                          outcomes_, oversized_jobs_, starter_};
   QueueStatus status_{context_, notifier_, dependencies_};
   MapTranslator translate_map_;  // only in a cold launch
   std::optional<wire::AbortJobT> tree_failure_;

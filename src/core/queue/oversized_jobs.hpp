@@ -13,7 +13,6 @@ class OversizedJobs {
   void refuse_oversized_jobs();
   void defer_detached_refusals();
   bool refuse_if_oversized(QueuedJob& job, bool is_new = false);
-  bool has_deferred_refusals() const { return refusal_timer_.is_pending(); }
 
  private:
   bool defer_refusal(QueuedJob& job);

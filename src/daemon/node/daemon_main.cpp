@@ -248,6 +248,7 @@ class Daemon {
     rank_host_->add_front_end(
         reservation_files_.emplace(*process_.mesh, node_->job_table, std::move(key_)));
     node_->job_runner.set_rank_host(*rank_host_);
+    node_->job_runner.set_lease_guard(node_->wait_for_lease);
     node_->job_runner.set_capacity_check(&find_descriptor_shortage);
     node_->job_runner.set_start_handler([this, has_joined = first_view.has_value()] {
       if (has_joined) lease_.wait_until_valid(process_.scheduler);

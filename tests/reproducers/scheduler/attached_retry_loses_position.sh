@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The retries of an attached job with priority 10 must start before queued jobs with priority 0.
 # CONTROL=1 submits that job with --detach.
 . "$(dirname "$0")/../support/resident_tree.sh"

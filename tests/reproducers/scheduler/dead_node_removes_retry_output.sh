@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Jobs are placed on a host that stalls and then drops off the network, for about 5 s in all. Its node is declared dead,
 # and the retries succeed elsewhere. When the host continues, the retries' output must stay.
 # CONTROL=1 kills the stalled daemon instead.

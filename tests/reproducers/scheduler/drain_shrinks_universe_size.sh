@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A job is submitted while the nodes are drained for maintenance, and starts after `nodes resume`.
 # Its universe size must be the tree's 16 slots. CONTROL=1 omits the drain.
 . "$(dirname "$0")/../support/resident_tree.sh"

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 """After a failover, all nodes that were added on one host have the slot count of the last one."""
 
 import signal

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 """A new root repeats a job's specification with another shared_rank_count, so its nodes disagree
 on the fragment size."""
 

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A job waits for a drained node. That node is switched off, which releases the reserve node, so the job must start.
 # CONTROL=1 submits the job after the death.
 . "$(dirname "$0")/../support/resident_tree.sh"

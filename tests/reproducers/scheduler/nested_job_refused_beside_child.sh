@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A nested job is refused as a deadlock, although it fits as soon as a child job of its submitter has ended.
 # CONTROL=1 submits it after that end.
 . "$(dirname "$0")/../support/cross_job.sh"

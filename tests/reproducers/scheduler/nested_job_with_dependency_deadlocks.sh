@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The only running job holds all slots and waits for an attached job that it has submitted with --after a queued job.
 # The deadlock must end, as by a refusal with 125. CONTROL=1 omits --after.
 . "$(dirname "$0")/../support/resident_tree.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A tree runs in a Slurm job on n1. `nodes add n2` on the login node must refuse that host, which is
 # not in the allocation, and must not submit a job. CONTROL=1 gives the command the job's SLURM_JOB_ID.
 . "$(dirname "$0")/../support/two_users.sh"

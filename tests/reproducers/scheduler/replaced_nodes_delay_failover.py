@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 """After many nodes have been replaced, the loss of the root with the 16 lowest live nodes stops
 the tree for 4 s."""
 

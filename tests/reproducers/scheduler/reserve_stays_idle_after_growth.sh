@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A tree of 2 nodes and 1 spare grows to 4 nodes and 1 spare. A node dies under a job that uses all 4.
 # The death must release the reserve node for the retry. CONTROL=1 starts the tree with that size.
 . "$(dirname "$0")/../support/resident_tree.sh"

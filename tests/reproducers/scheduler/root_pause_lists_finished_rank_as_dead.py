@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 """A rank that has exited normally 0.5 s before its node's crash is in the dead set if the root
 pauses meanwhile."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 """Joining nodes that have been silent for 2 s are promoted, and the tree then loses its quorum."""
 
 import os

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A job without -n and --ppn takes all 8 slots of hosts with 4, 2 and 2. The first host's daemon crashes and is added again at once,
 # so the tree has the same hosts and slots, and the retry must run. With RESUME=1 the queued job is instead resumed on the
 # same hosts in another order. CONTROL=1 gives -n 8.

@@ -30,7 +30,8 @@ struct QueuedJob {
         shape(JobMap::from_blocks(entry.spec->map).value_or(JobMap{})),
         time_limit_timer(scheduler),
         warning_timer(scheduler),
-        lease_timer(scheduler) {}
+        lease_timer(scheduler),
+        slot_timer(scheduler) {}
 
   JobId get_run_id() const { return entry.job_id + entry.run_index; }
   uint64_t get_resource_class() const { return entry.spec->resource_class; }
@@ -57,6 +58,7 @@ struct QueuedJob {
   Timer time_limit_timer;
   Timer warning_timer;
   Timer lease_timer;
+  Timer slot_timer;  // while a failed run keeps its slots for its retry
 };
 
 }  // namespace banyan

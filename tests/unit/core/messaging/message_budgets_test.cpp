@@ -103,6 +103,11 @@ TEST(MessageBudgets, RootCountsTheRanksOfJobsThatShareANode) {
   table.remove_job(1);
   table.remove_job(3);
   EXPECT_EQ(add_job(5, {{0, 1, 7}}), 0);
+  wire::JobSpecT restored_spec;
+  restored_spec.job_id = 6;
+  restored_spec.map = {{0, 1, 1}};
+  restored_spec.shared_rank_count = 3;
+  EXPECT_EQ(table.add_job(restored_spec, /*is_restored=*/true)->spec.shared_rank_count, 3);
 }
 
 TEST(MessageBudgets, SendWindowCoversTheAmountThatNeverBlocks) {

@@ -13,7 +13,6 @@
 #include "cli/queue/dependencies.hpp"
 #include "cli/request/broadcast_files.hpp"
 #include "cli/request/required_paths.hpp"
-#include "cli/request/resource_class.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/member_rerun.hpp"
 #include "cli/resident/tree_file.hpp"
@@ -187,6 +186,7 @@ LaunchPlan plan_queued_jobs(const RunRequest& request, const Placement& placemen
 
 int run_step(RunRequest& request, std::optional<TerminationDeferral>& deferral) {
   Reservation reservation = read_reservation(*request.tree_path);
+  reservation.apply_member_settings(request);
   TreeClient tree = connect_to_tree(request, std::move(reservation.tree));
   const wire::TreeDescriptionT description =
       reservation.restrict_description(tree.get_description());
@@ -206,13 +206,7 @@ int run_step(RunRequest& request, std::optional<TerminationDeferral>& deferral) 
   }
   const Placement placement = place_on_live_nodes(description, hosts, shape);
   LaunchPlan plan = plan_queued_jobs(request, placement, description);
-  for (JobPlan& job : plan.jobs) {
-    job.spec.is_step = true;
-    job.spec.parent_job_id = reservation.run_id;
-    // Unlike other parents, the script holds no CPUs.
-    if (job.spec.binding) job.spec.binding->waits_for_cpus = true;
-    job.spec.resource_class = compute_resource_class(job.spec);
-  }
+  for (JobPlan& job : plan.jobs) reservation.attach_step(request, job.spec);
   const wire::SubmitOptionsT options = make_submit_options(request, plan);
   return execute_plan(request, placement, plan, deferral,
                       [&] { return run_warm_launch(plan, tree, options); });

@@ -21,7 +21,12 @@ constexpr const char* kCudaVariable = "CUDA_VISIBLE_DEVICES";
 void print_gpu(hwloc_topology_t topology, const char* variable_name, const std::string& uuid,
                hwloc_obj_t device) {
   std::printf("%s %s", variable_name, uuid.empty() ? "-" : uuid.c_str());
-  if (device != nullptr) {
+  if (device == nullptr) {
+    std::printf(" -");
+  } else {
+    const auto& pci = device->attr->pcidev;
+    std::printf(" %x:%x:%x.%x", unsigned{pci.domain}, unsigned{pci.bus}, unsigned{pci.dev},
+                unsigned{pci.func});
     const hwloc_const_cpuset_t cpus = hwloc_get_non_io_ancestor_obj(topology, device)->cpuset;
     for (int cpu = hwloc_bitmap_first(cpus); cpu >= 0; cpu = hwloc_bitmap_next(cpus, cpu)) {
       std::printf(" %d", cpu);

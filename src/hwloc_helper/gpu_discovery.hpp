@@ -4,10 +4,10 @@ namespace banyan {
 
 // Prints one line for each GPU that this process may use, those of one runtime in its order:
 //
-//   LIST_VARIABLE UUID CPU_NUMBER...
+//   LIST_VARIABLE UUID PCI_ADDRESS CPU_NUMBER...
 //
-// The UUID is - if it is unknown. The CPUs are the GPU's nearest. Exits, or returns the status of a
-// failure.
+// An unknown UUID or address is -. The CPUs are the GPU's nearest. Exits, or returns the status of
+// a failure.
 int print_gpus();
 
 }  // namespace banyan

@@ -197,6 +197,12 @@ void add_cpu_counts(std::span<const std::string> environment, HostList& hosts) {
   for (Host& host : hosts) host.cpu_count = cpu_counts[host.name];
 }
 
+bool is_in_allocation(std::span<const std::string> environment) {
+  return std::ranges::any_of(kHostSources, [&](const HostSource& source) {
+    return !os::find_variable(environment, source.variable).value_or("").empty();
+  });
+}
+
 Allocation find_allocation(std::span<const std::string> environment, uint32_t cpus_per_rank) {
   if (os::find_variable(environment, "SLURM_JOB_NODELIST_HET_GROUP_1")) {
     return find_heterogeneous_allocation(environment, cpus_per_rank);

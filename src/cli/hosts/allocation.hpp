@@ -32,6 +32,9 @@ bool parse_variable(std::span<const std::string> environment, std::string_view n
 // The CPUs of the enclosing Slurm job, counting at most kMaxRanksPerNode on each host.
 uint32_t count_slurm_cpus(std::span<const std::string> environment);
 
+// Unlike find_allocation, it reads no file, which may exist only on the allocation's first host.
+bool is_in_allocation(std::span<const std::string> environment);
+
 // Reads the variables of Slurm or another scheduler. Under Slurm a host has at most its CPU
 // count divided by cpus_per_rank slots. Throws UsageError, which names the variable.
 Allocation find_allocation(std::span<const std::string> environment, uint32_t cpus_per_rank = 1);

@@ -53,8 +53,8 @@ class SettingApplier {
       const std::string path = find_site_task_prolog(sources_.get_environment());
       if (!path.empty()) request_.job.task_prolog.insert(0, path + '\n');
     }
-    // A rank's own CPUs limit the jobs that it launches.
-    if (!request_.tree.has_local_nodes && !find_setting("BANYAN_RANK")) {
+    // A rank's own CPUs limit the jobs that it launches, and a step has those of its member.
+    if (!request_.tree.has_local_nodes && !is_in_enclosing_rank()) {
       apply_setting("LSB_AFFINITY_HOSTFILE", [this](const std::string& path) {
         request_.job.binding.assigned_cpus = read_lsf_affinity_file(path);
       });

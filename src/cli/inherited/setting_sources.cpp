@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "cli/inherited/setting_values.hpp"
+#include "cli/request/launcher_environment.hpp"
 #include "cli/text/host_pattern.hpp"
 #include "cli/text/usage_error.hpp"
 #include "os/mpi/mca_files.hpp"
@@ -94,8 +95,14 @@ bool is_submitted_by_step(Environment environment) {
          !os::find_variable(environment, "SLURM_UMASK");
 }
 
+bool is_in_enclosing_rank() {
+  const std::vector<std::string> environment = os::get_environment();
+  return os::find_variable(environment, "BANYAN_RANK") && !is_submitted_by_step(environment) &&
+         !get_user_environment().is_in_submitted_job;
+}
+
 SettingSources::SettingSources(const JobRequest& job, bool reads_parameter_files)
-    : environment_(os::get_environment()) {
+    : environment_(get_setting_environment(job.is_queued)) {
   remove_enclosing_step(environment_);
   add_option_settings(job.environment, environment_);
   add_program_settings(job.programs);

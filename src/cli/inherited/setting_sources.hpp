@@ -25,6 +25,10 @@ struct Setting {
 // passes on the variables that describe that step.
 bool is_submitted_by_step(Environment environment);
 
+// Whether the launcher runs in a banyan rank or script, and not in a batch job that one has
+// submitted.
+bool is_in_enclosing_rank();
+
 class SettingSources {
  public:
   SettingSources(const JobRequest& job, bool reads_parameter_files);

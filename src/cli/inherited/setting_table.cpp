@@ -41,7 +41,7 @@ constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
     // Cray PALS
     {"PALS_HOSTLIST", "--hosts", nullptr, kHostOptions},
     {"PALS_HOSTFILE", "--hostfile", nullptr, kHostOptions},
-    {"PALS_NRANKS", "-n", nullptr, "--configfile --app"},
+    {"PALS_NRANKS", "-n", nullptr, "--configfile --app --reserve"},
     {"PALS_PPN", "--ppn", translate_count},
     {"PALS_DEPTH", "--cpus-per-rank"},
     {"PALS_CPU_BIND", "--bind-to"},

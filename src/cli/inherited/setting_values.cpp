@@ -152,7 +152,7 @@ OptionValue translate_slurm_time(const std::string& value, Environment /*environ
 }
 
 OptionValue translate_default_hosts(const std::string& value, Environment environment) {
-  return select_if(value != "none" && find_allocation(environment).hosts.empty(), value);
+  return select_if(value != "none" && !is_in_allocation(environment), value);
 }
 
 // Open MPI's other accepted mappers act only as its other parameters say.
@@ -177,7 +177,7 @@ OptionValue translate_hydra_environment(const std::string& value, Environment /*
 OptionValue translate_intel_ranks_per_node(const std::string& value, Environment environment) {
   const bool is_effective =
       is_disabled_value(get_variable(environment, "I_MPI_JOB_RESPECT_PROCESS_PLACEMENT")) ||
-      find_allocation(environment).hosts.empty();
+      !is_in_allocation(environment);
   return select_if(is_effective && !is_one_of(value, {"all", "allcores"}), value);
 }
 

@@ -298,12 +298,30 @@ void limit_tree_slots(Environment environment, const Allocation& allocation, Run
   add_cpu_counts(environment, tree_hosts);
 }
 
+// A job that a rank or a script queues has the CPUs and GPUs per task that the Slurm job requests.
+void apply_task_requests(Environment environment, RunRequest& request, const HostList& tree_hosts) {
+  if (!os::find_variable(environment, "SLURM_JOB_NODELIST")) return;
+  // Only the counts of the hosts depend on these, which would cost a call of scontrol for each
+  // step.
+  std::vector<std::string> variables(environment.begin(), environment.end());
+  std::erase_if(variables, [](const std::string& entry) {
+    return entry.starts_with("SLURM_GPUS_PER_TASK") || entry.starts_with("SLURM_TRES_PER_TASK");
+  });
+  const Allocation allocation = find_allocation(variables);
+  if (!allocation.is_slurm || !is_tree_in_allocation(tree_hosts, allocation)) return;
+  apply_cpus_per_task(environment, allocation, request);
+  apply_gpu_binding(environment, allocation, request.job);
+}
+
 }  // namespace
 
 void apply_slurm_counts(Environment environment, RunRequest& request, HostList& tree_hosts) {
   const bool is_in_job = os::find_variable(environment, "SLURM_JOB_ID").has_value();
   // In a rank of an enclosing job, the counts are that job's.
-  if (os::find_variable(environment, "BANYAN_RANK") && !is_submitted_by_step(environment)) return;
+  if (is_in_enclosing_rank()) {
+    if (request.job.is_queued) apply_task_requests(environment, request, tree_hosts);
+    return;
+  }
   const bool has_other_nodes = request.tree.has_local_nodes || request.tree.nodes_per_host > 1 ||
                                (!is_in_job && (request.tree_path || !request.tree.hosts.empty()));
   const Allocation allocation = has_other_nodes ? Allocation() : find_allocation(environment);

@@ -4,8 +4,8 @@
 
 #include "cli/inherited/slurm_counts.hpp"
 #include "cli/parsing/program_options.hpp"
+#include "cli/request/launcher_environment.hpp"
 #include "cli/text/usage_error.hpp"
-#include "os/process/environment.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -68,7 +68,7 @@ void resolve_program_counts(RunRequest& request) {
 }  // namespace
 
 void resolve_job_size(RunRequest& request, HostList& tree_hosts) {
-  apply_slurm_counts(os::get_environment(), request, tree_hosts);
+  apply_slurm_counts(get_setting_environment(request.job.is_queued), request, tree_hosts);
   for (ProgramRequest& program : request.job.programs) {
     if (request.has_program_file && program.placement && !program.placement->ranks_per_node) {
       program.placement->ranks_per_node = request.placement.ranks_per_node;

@@ -1,6 +1,7 @@
 #include "cli/parsing/program_options.hpp"
 
 #include "cli/parsing/placement_options.hpp"
+#include "cli/request/launcher_environment.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "os/process/environment.hpp"
 #include "spawn/step_variables.hpp"
@@ -50,10 +51,11 @@ void add_variable(std::string_view text, std::vector<std::string>& environment) 
   if (text.find('=') != std::string_view::npos) {
     environment.emplace_back(text);
   } else if (text.ends_with('*')) {
-    std::ranges::copy_if(own_environment, std::back_inserter(environment), [&](const auto& entry) {
-      const std::string_view name = os::get_variable_name(entry);
-      return os::match_variable_name(name, {&text, 1}) && !is_rank_variable(name);
-    });
+    std::ranges::copy_if(
+        get_user_environment().variables, std::back_inserter(environment), [&](const auto& entry) {
+          const std::string_view name = os::get_variable_name(entry);
+          return os::match_variable_name(name, {&text, 1}) && !is_rank_variable(name);
+        });
   } else if (is_rank_variable(text)) {
     return;  // the launcher's value is not that of the ranks
   } else if (const auto value = os::find_variable(own_environment, text)) {

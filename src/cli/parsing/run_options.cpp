@@ -210,6 +210,7 @@ class RunParser {
       throw UsageError("a program is required: {} [OPTIONS] [--] PROGRAM [ARGUMENT...]",
                        command_.get_name());
     }
+    request_.job.is_queued = request_.tree_path.has_value();
     apply_reserved_slot_count(request_);
     apply_gpu_options(request_.job);
     if (request_.job.uses_ulfm) enable_ulfm();
@@ -220,7 +221,9 @@ class RunParser {
     if (request_.job.framework == wire::Framework::Jax && !request_.job.has_mpi_world) {
       throw UsageError("--framework jax needs the variables of one MPI world; add --mpi pmix");
     }
-    request_.job.is_queued = request_.tree_path.has_value();
+    if (command_.get_name() == "srun.banyan") {
+      request_.job.exported_ranks_per_node = request_.placement.ranks_per_node;
+    }
     request_.has_program_file = config_path_ || is_multi_program_;
     request_.placement.nodes_per_host = request_.tree.nodes_per_host;
     request_.placement.can_queue_members = request_.tree_path.has_value();

@@ -4,6 +4,7 @@
 
 #include "cli/parsing/options.hpp"
 #include "cli/parsing/program_options.hpp"
+#include "cli/request/launcher_environment.hpp"
 #include "core/job/reservation.hpp"
 #include "os/process/environment.hpp"
 
@@ -41,8 +42,10 @@ void add_reserve_option(CLI::App& command, JobRequest& job) {
 void apply_step_options(const CLI::App& command, Options& options, RunRequest& request) {
   const std::vector<std::string> environment = os::get_environment();
   const std::string path(os::find_variable(environment, kReservationVariable).value_or(""));
-  request.is_step = !path.empty() && !has_option(options, "--tree");
+  request.is_step = !path.empty() && !has_option(options, "--tree") &&
+                    !get_user_environment().is_in_submitted_job;
   for (const Option& option : options) {
+    request.step_option_names.insert(option.name);
     if (has_option(options, "--reserve") && std::ranges::count(kStepOptions, option.name) != 0) {
       throw UsageError("{} does not apply to the script of --reserve; give it to its steps",
                        option.name);

@@ -14,6 +14,7 @@
 #include <system_error>
 
 #include "cli/request/gpu_lists.hpp"
+#include "cli/request/launcher_environment.hpp"
 #include "cli/request/resource_class.hpp"
 #include "cli/text/member_placeholder.hpp"
 #include "cli/text/output_keywords.hpp"
@@ -42,6 +43,7 @@ constexpr auto kIdentityVariables = std::to_array<std::string_view>({"BANYAN_RAN
                                                                      "BANYAN_JOB_ID",
                                                                      "BANYAN_DAEMON_PID",
                                                                      kReservationVariable,
+                                                                     os::kOriginsVariable,
                                                                      "BANYAN_SESSION_INODE",
                                                                      "BANYAN_SESSION_TOKEN",
                                                                      "BANYAN_SLURM_JOB_ID",
@@ -58,7 +60,8 @@ constexpr auto kIdentityVariables = std::to_array<std::string_view>({"BANYAN_RAN
 // With these, mpirun, mpirun_rsh and Intel's Hydra describe an enclosing job or rank.
 constexpr auto kEnclosingJobPatterns = std::to_array<std::string_view>(
     {"OMPI_COMM_WORLD_*", "OMPI_APP_CTX_NUM_PROCS", "OMPI_NUM_APP_CTX", "OMPI_FIRST_RANKS",
-     "MV2_COMM_WORLD_*", "I_MPI_PIN_INFO", "I_MPI_PIN_MAPPING"});
+     "OMPI_PARENT_PORT", "OMPI_COMMAND", "OMPI_ARGV", "OMPI_MCA_orte_ess_*", "MV2_COMM_WORLD_*",
+     "I_MPI_PIN_INFO", "I_MPI_PIN_MAPPING"});
 // mpirun sets these in its ranks. Elsewhere they are the user's settings.
 constexpr auto kOpenMpiRankPatterns =
     std::to_array<std::string_view>({"OMPI_MCA_ess_*", "OMPI_MCA_orte_*", "OMPI_UNIVERSE_SIZE"});
@@ -100,10 +103,25 @@ bool is_stdin_file_or_pipe() {
   return ::fstat(STDIN_FILENO, &input) == 0 && (S_ISREG(input.st_mode) || S_ISFIFO(input.st_mode));
 }
 
+// A cold launch in a rank has that rank's part of the user's GPU lists.
+std::vector<std::string> list_user_variables(bool is_queued) {
+  const os::UserEnvironment& user = get_user_environment();
+  std::vector<std::string> environment = user.variables;
+  if (is_queued) return environment;
+  for (const std::string& name : find_user_gpu_lists(user.variables)) {
+    if (const auto value = os::find_variable(user.node_changes, name)) {
+      os::set_variable(environment, fmt::format("{}={}", name, *value));
+    }
+  }
+  return environment;
+}
+
 // Inherited settings that describe the ranks of steps. A bound script would hold their resources.
 void remove_step_settings(wire::JobSpecT& script) {
   script.binding.reset();
-  script.assigned_cpus.clear();
+  // These have placed the slots, which give a step its size.
+  os::remove_variable(script.environment, "PALS_NRANKS");
+  os::remove_variable(script.environment, "PALS_PPN");
   script.programs.front()->gpu_binding.reset();
   script.has_input_for_all_ranks = false;
 }
@@ -130,7 +148,7 @@ class JobPlanner {
       job.explicit_variable_names.emplace_back(os::get_variable_name(variable));
     }
     job.slurm_job_id = os::find_variable(os::get_environment(), "SLURM_JOB_ID").value_or("");
-    job.launch_host = asio::ip::host_name();
+    job.launch_host = get_user_environment().launch_host.value_or(asio::ip::host_name());
     job.reserves_slots = request_.reserved_slot_count.has_value();
     const uint32_t rank_count =
         job.reserves_slots ? 1 : JobMap::from_blocks(map).value().get_rank_count();
@@ -200,8 +218,8 @@ class JobPlanner {
          "SLURM_NTASKS_PER_TRES", "SLURM_TRES_PER_TASK"});
     if (request_.has_gpu_option && os::match_variable_name(name, kGpuPatterns)) return true;
     if (name != "SLURM_TRES_PER_TASK") return false;
-    const std::vector<std::string> environment = os::get_environment();
-    const auto cpu_count = os::find_variable(environment, "SLURM_CPUS_PER_TASK");
+    const auto cpu_count =
+        os::find_variable(get_user_environment().variables, "SLURM_CPUS_PER_TASK");
     return cpu_count && std::ranges::any_of(request_.programs, [&](const ProgramRequest& program) {
              const auto count =
                  program.cpus_per_rank ? program.cpus_per_rank : request_.binding.cpus_per_rank;
@@ -210,16 +228,21 @@ class JobPlanner {
   }
 
   std::vector<std::string> get_inherited_environment() const {
-    std::vector<std::string> environment = os::get_environment();
+    std::vector<std::string> environment = list_user_variables(request_.is_queued);
     std::erase_if(environment, [this](std::string_view variable) {
       const std::string_view name = os::get_variable_name(variable);
-      if (!request_.inherits_environment) return name != "PATH";
+      // srun always exports its own variables.
+      if (!request_.inherits_environment && !name.starts_with("SLURM_")) return name != "PATH";
       if (is_overridden_request(name)) return true;
       // An enclosing job's directory need not exist, and is absent on other nodes.
       return is_identity_variable(name) ||
              ((name.starts_with("OMPI_MCA_") || name.starts_with("I_MPI_")) &&
               os::is_mpi_directory_path(variable.substr(variable.find('=') + 1)));
     });
+    if (request_.exported_ranks_per_node) {
+      os::set_variable(environment,
+                       fmt::format("SLURM_NTASKS_PER_NODE={}", *request_.exported_ranks_per_node));
+    }
     return environment;
   }
 
@@ -306,8 +329,9 @@ bool is_identity_variable(std::string_view name) {
   }
   if (name.starts_with("BANYAN_") && name.ends_with("_FD")) return true;
   if (spawn::is_step_identity_variable(name)) return true;
-  if (os::match_variable_name(name, kOpenMpiRankPatterns)) {
-    return os::find_variable(os::get_environment(), "OMPI_COMM_WORLD_RANK").has_value();
+  if (os::match_variable_name(name, kOpenMpiRankPatterns) &&
+      os::find_variable(get_user_environment().variables, "OMPI_COMM_WORLD_RANK")) {
+    return true;
   }
   return std::ranges::count(kIdentityVariables, name) != 0 ||
          os::match_variable_name(name, kEnclosingJobPatterns);

@@ -40,7 +40,7 @@ struct JobRequest {
   Duration attempt_time_limit{};   // 0: none
   std::optional<WarningSignal> warning_signal;
   BindingRequest binding;
-  bool is_queued = false;      // in a resident tree
+  bool is_queued = false;      // in a resident tree, or a step
   uint32_t gpus_per_rank = 0;  // exclusive ones
   bool binds_closest_gpus = false;
   bool has_gpu_option =
@@ -49,6 +49,7 @@ struct JobRequest {
   bool has_mpi_world = true;
   std::string task_prolog;
   bool inherits_environment = true;
+  std::optional<uint32_t> exported_ranks_per_node;  // as srun sets SLURM_NTASKS_PER_NODE
   std::vector<std::string> environment;  // NAME=VALUE; a later entry overrides an earlier one
   std::string working_directory;         // empty: the launcher's
   bool broadcasts_programs = false;

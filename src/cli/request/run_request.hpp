@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cli/request/job_request.hpp"
@@ -24,9 +25,10 @@ struct RunRequest {
   int32_t priority = 0;
   uint32_t max_retry_count = 0;
   std::optional<uint32_t> universe_size;
-  bool is_mpiexec = false;        // by the name of the command
-  bool has_program_file = false;  // --configfile or --multi-prog
-  bool is_step = false;           // tree_path is then the path of a reservation file
+  bool is_mpiexec = false;                  // by the name of the command
+  bool has_program_file = false;            // --configfile or --multi-prog
+  bool is_step = false;                     // tree_path is then the path of a reservation file
+  std::set<std::string> step_option_names;  // those of a step's command line
   bool is_detached = false;
   bool returns_once_queued = false;
   bool has_labels = false;

@@ -2,14 +2,19 @@
 
 #include <fmt/format.h>
 
+#include "cli/request/resource_class.hpp"
+#include "core/base/listed_indexes.hpp"
 #include "core/base/version.hpp"
 #include "core/job/reservation.hpp"
 #include "core/job/slot_allocation.hpp"
 #include "os/io/io.hpp"
+#include "os/process/environment.hpp"
 #include "wire/reservation_generated.h"
 
 namespace banyan::cli {
 namespace {
+
+constexpr std::string_view kRetryCountVariable = "BANYAN_RETRY_COUNT";
 
 wire::ReservationT read_message(const std::string& path) {
   const std::string content = os::read_private_file(path, kMaxFrameSize);
@@ -38,6 +43,42 @@ wire::TreeDescriptionT Reservation::restrict_description(wire::TreeDescriptionT 
   return description;
 }
 
+void Reservation::apply_member_settings(RunRequest& request) const {
+  const auto inherit = [&](const char* option_name, auto& setting, auto value) {
+    if (!request.step_option_names.contains(option_name)) setting = value;
+  };
+  JobRequest& job = request.job;
+  inherit("--kill-timeout", job.kill_timeout, std::chrono::milliseconds(member.kill_timeout_ms));
+  inherit("--filter-timeout", job.filter_timeout,
+          std::chrono::milliseconds(member.filter_timeout_ms));
+  inherit("--fence-data", job.fence_data, member.fence_data);
+  inherit("--pmix-client", job.pmix_client, member.pmix_client);
+  inherit("--store-limit", job.store_limit_bytes, member.store_limit_bytes);
+  job.is_unbuffered |= member.is_unbuffered;
+  for (const auto& entry : member.assigned_cpus) {
+    job.binding.assigned_cpus[entry->host] = unpack_listed_indexes(entry->task_cpus);
+  }
+}
+
+void Reservation::attach_step(const RunRequest& request, wire::JobSpecT& job) const {
+  job.is_step = true;
+  job.parent_job_id = run_id;
+  if (!request.job.is_ensemble) job.member_index = member.member_index;
+  // No node replaces a variable that an option of the member has set.
+  for (const std::string& name : member.explicit_variable_names) {
+    if (os::find_variable(job.environment, name) && !is_rank_variable(name)) {
+      job.explicit_variable_names.push_back(name);
+    }
+  }
+  const std::vector<std::string> environment = os::get_environment();
+  if (const auto count = os::find_variable(environment, kRetryCountVariable)) {
+    os::set_variable(job.environment, fmt::format("{}={}", kRetryCountVariable, *count));
+  }
+  // The holders may be the steps of other members.
+  if (job.binding) job.binding->waits_for_cpus = false;
+  job.resource_class = compute_resource_class(job);
+}
+
 Reservation read_reservation(const std::string& path) try {
   const wire::ReservationT message = read_message(path);
   TreeFile tree{.key = message.key, .root = {*message.root->endpoint, message.root->incarnation}};
@@ -45,7 +86,8 @@ Reservation read_reservation(const std::string& path) try {
     tree.nodes.resize(message.daemon_node);
     tree.nodes.push_back({*message.daemon->endpoint, message.daemon->incarnation});
   }
-  return {message.run_id, JobMap::from_blocks(message.reserved_map).value(), std::move(tree)};
+  return {message.run_id, JobMap::from_blocks(message.reserved_map).value(), std::move(tree),
+          *message.member, message.signal_sender_pids};
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(
       fmt::format("cannot start a step: {}. {} is valid only on the host of a running --reserve "

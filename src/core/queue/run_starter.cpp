@@ -17,6 +17,8 @@ constexpr size_t kMaxOutputWindowBytes = size_t{4} << 20;
 std::vector<std::string> RunStarter::make_run_environment(const QueuedJob& job) const {
   static constexpr std::string_view kRetryCountPrefix = "BANYAN_RETRY_COUNT=";
   std::vector<std::string> variables = context_.ledger.get_environment(job.entry);
+  // A step without retries of its own has its member's count.
+  if (job.entry.spec->is_step && job.entry.spec->max_retry_count == 0) return variables;
   // The submitter may be a rank of another job.
   std::erase_if(variables, [](const std::string& variable) {
     return variable.starts_with(kRetryCountPrefix);

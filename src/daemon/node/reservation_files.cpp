@@ -7,6 +7,7 @@
 #include "core/job/reservation.hpp"
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
+#include "os/process/environment.hpp"
 #include "wire/reservation_generated.h"
 
 namespace banyan {
@@ -32,6 +33,12 @@ void ReservationFiles::attach_rank(const Job& job, Rank /*rank*/, RankInheritanc
   reservation.version = get_version();
   reservation.run_id = job.id;
   reservation.reserved_map = job.spec.reserved_map;
+  reservation.member = std::make_unique<wire::JobSpecT>(job.spec);
+  reservation.member->environment.clear();
+  for (const std::string& entry : job.spec.programs.front()->environment) {
+    reservation.member->explicit_variable_names.emplace_back(os::get_variable_name(entry));
+  }
+  reservation.member->programs.clear();
   reservation.key = key_;
   reservation.root = make_contact(mesh_.get_entry(kRootNode));
   if (mesh_.get_node_table().is_resident()) {

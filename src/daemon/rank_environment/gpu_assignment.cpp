@@ -4,10 +4,10 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <charconv>
 #include <stdexcept>
 
 #include "core/base/listed_indexes.hpp"
-#include "daemon/rank_environment/gpu_devices.hpp"
 #include "os/io/abstract_name.hpp"
 #include "os/process/environment.hpp"
 
@@ -29,6 +29,12 @@ std::vector<size_t> find_listed_gpus(const IndexSet& numbers, const GpuList& lis
   return indexes;
 }
 
+// `use` is the index of a rank that shares the GPU, or marks the holder's job.
+std::string get_reservation_name(const std::string& key, std::string_view use) {
+  const std::string text = fmt::format("{}/{}", key, use);
+  return fmt::format("banyan/gpu/{:x}", XXH64(text.data(), text.size(), 0));
+}
+
 std::string get_job_marker(JobId job_id) { return fmt::format("job {}", job_id); }
 
 // How many of the ranks could have their GPUs.
@@ -41,11 +47,14 @@ uint32_t count_fitting_ranks(std::span<const GpuDemand> demands,
 
 }  // namespace
 
-GpuAssignment::GpuAssignment(const Job& job, std::span<const std::string> job_environment)
+GpuAssignment::GpuAssignment(const Job& job, std::span<const std::string> job_environment,
+                             const GpuScope& scope)
     : job_id_(job.id),
       // The root places a spawned job on other nodes if its parent holds the GPUs.
       parent_job_id_(is_spawned(job.spec) ? 0 : job.spec.parent_job_id),
-      is_in_slurm_job_(!job.spec.slurm_job_id.empty()) {
+      is_in_slurm_job_(scope.is_slurm_job ||
+                       (!scope.is_resident && !job.spec.slurm_job_id.empty())),
+      scope_(scope.name) {
   for (const auto& program : job.spec.programs) {
     if (!program->gpu_binding) continue;
     const IndexSet ranks = IndexSet::from_wire(program->ranks) & job.local_ranks;
@@ -54,18 +63,19 @@ GpuAssignment::GpuAssignment(const Job& job, std::span<const std::string> job_en
       const uint32_t local_rank = (job.local_ranks & IndexSet({0, rank})).size();
       ranks_.try_emplace(rank, BoundRank{programs_.size(), local_rank});
     }
-    programs_.push_back({*program->gpu_binding, find_gpu_lists(*program, job_environment,
-                                                               job.spec.explicit_variable_names)});
+    const std::string_view rocm_list =
+        os::find_variable(program->environment, kRocmListVariable)
+            .value_or(os::find_variable(job_environment, kRocmListVariable).value_or(""));
+    programs_.push_back(
+        {*program->gpu_binding,
+         find_gpu_lists(*program, job_environment, job.spec.explicit_variable_names),
+         parse_gpu_list(rocm_list)});
   }
-  if (programs_.empty()) return;
-  // With Slurm's ConstrainDevices, each job numbers its GPUs from 0.
-  scope_ = fmt::format("{}/{}", os::find_variable(job_environment, "SLURM_JOB_ID").value_or(""),
-                       os::find_variable(job_environment, "SLURMD_NODENAME").value_or(""));
 }
 
 void GpuAssignment::assign_gpus(std::span<const std::vector<uint32_t>> cpu_masks) {
   if (programs_.empty()) return;
-  for (Program& program : programs_) find_candidates(program, !cpu_masks.empty());
+  for (Program& program : programs_) find_candidates(program);
   // Two jobs must not each reserve a part of what they need.
   const os::FileDescriptor lock = os::lock_abstract_name("banyan/gpu/lock");
   if (programs_.front().binding.is_exclusive) {
@@ -88,23 +98,36 @@ void GpuAssignment::assign_gpus(std::span<const std::vector<uint32_t>> cpu_masks
   }
 }
 
-void GpuAssignment::find_candidates(Program& program, bool has_bound_cpus) const {
-  const bool is_exclusive = program.binding.is_exclusive;
+void GpuAssignment::find_candidates(Program& program) const {
   // Without a list, a Slurm job has no GPUs on this node.
-  if (is_exclusive && program.lists.empty() && !is_in_slurm_job_) {
+  if (program.binding.is_exclusive && program.lists.empty() && !is_in_slurm_job_) {
     if (GpuList list = discover_gpu_list(); !list.gpus.empty()) program.lists = {std::move(list)};
   }
   if (program.lists.empty()) return;
-  const GpuList& list = program.lists.front();
-  for (const std::string& entry : list.gpus) {
-    GpuCandidate& candidate = program.candidates.emplace_back(GpuCandidate{entry});
-    const bool is_uuid = entry.starts_with("GPU-");
-    if (!is_exclusive || (!is_uuid && !has_bound_cpus)) continue;
-    const GpuDevice* device = find_gpu_device(list_gpu_devices(), list.variable_name, entry);
-    if (device == nullptr) continue;
-    if (is_uuid) candidate.key = std::to_string(device->index);
-    candidate.near_cpus = device->near_cpus;
+  mark_relative_lists(program.lists);
+  // Listed GPUs are not reserved.
+  const bool needs_keys = program.binding.listed_gpus.empty();
+  for (const std::string& entry : program.lists.front().gpus) {
+    program.candidates.push_back(needs_keys ? identify_gpu(program, entry) : GpuCandidate{});
   }
+}
+
+// An index depends on the GPUs that a process can see, unlike a UUID or a PCI address.
+GpuCandidate GpuAssignment::identify_gpu(const Program& program, std::string entry) const {
+  const std::string_view name = program.lists.front().variable_name;
+  size_t index = 0;
+  if (name != kRocmListVariable && !name.starts_with("ZE_") && has_only_rocm_devices() &&
+      std::from_chars(entry.data(), entry.data() + entry.size(), index).ec == std::errc() &&
+      index < program.rocm_gpus.size()) {
+    entry = program.rocm_gpus[index];
+  }
+  const GpuDevice* device = find_gpu_device(list_gpu_devices(), name, entry);
+  if (device == nullptr) {
+    const bool is_uuid = entry.find('-') != std::string::npos;
+    return {is_uuid ? entry : fmt::format("{}/{}", scope_, entry)};
+  }
+  const std::string tile = entry.substr(std::min(entry.find('.'), entry.size()));
+  return {(device->uuid.empty() ? device->pci_address : device->uuid) + tile, device->near_cpus};
 }
 
 void GpuAssignment::reserve_exclusive_gpus(std::span<const std::vector<uint32_t>> cpu_masks) {
@@ -129,7 +152,7 @@ void GpuAssignment::reserve_exclusive_gpus(std::span<const std::vector<uint32_t>
 }
 
 void GpuAssignment::report_shortage(std::span<const GpuDemand> demands) const {
-  const auto find_holder = [this](const std::string& key, std::string_view use) {
+  const auto find_holder = [](const std::string& key, std::string_view use) {
     return Reservation::find_holder(get_reservation_name(key, use));
   };
   const size_t rank_count = demands.size();
@@ -205,12 +228,6 @@ void GpuAssignment::release_rank_gpus(Rank rank) {
   }
 }
 
-std::string GpuAssignment::get_reservation_name(const std::string& key,
-                                                std::string_view use) const {
-  const std::string text = fmt::format("{}/{}/{}", scope_, key, use);
-  return fmt::format("banyan/gpu/{:x}", XXH64(text.data(), text.size(), 0));
-}
-
 bool GpuAssignment::reserve_gpu(const std::string& key, std::string_view use) {
   auto reservation = Reservation::acquire(get_reservation_name(key, use));
   if (reservation) reservations_.emplace(key, std::move(*reservation));
@@ -240,18 +257,21 @@ void GpuAssignment::append_rank_variables(Rank rank, std::vector<std::string>& e
   const auto entry = ranks_.find(rank);
   if (entry == ranks_.end() || entry->second.gpu_indexes.empty()) return;
   for (const GpuList& list : programs_[entry->second.program_index].lists) {
-    std::vector<std::string_view> gpus;
+    std::vector<std::string> gpus;
     for (const BoundRank* visible : list_visible_ranks(entry->second)) {
       const auto& lists = programs_[visible->program_index].lists;
       const auto own_list = std::ranges::find(lists, list.variable_name, &GpuList::variable_name);
       if (own_list == lists.end()) continue;
-      for (const size_t index : visible->gpu_indexes) gpus.emplace_back(own_list->gpus[index]);
+      for (const size_t index : visible->gpu_indexes) {
+        gpus.push_back(list.is_relative ? std::to_string(gpus.size()) : own_list->gpus[index]);
+      }
     }
     const std::string value = fmt::format("{}", fmt::join(gpus, ","));
     environment.push_back(fmt::format("{}={}", list.variable_name, value));
     if (!list.order_variable.empty()) environment.emplace_back(list.order_variable);
-    // Tells a launcher in the rank that the list is not the user's, and valid on this node only.
-    if (!list.is_explicit) os::set_variable(environment, "BANYAN_ASSIGNED_GPUS=" + value);
+    if (!list.is_explicit && !list.is_relative) {
+      os::set_variable(environment, "BANYAN_ASSIGNED_GPUS=" + value);
+    }
   }
 }
 

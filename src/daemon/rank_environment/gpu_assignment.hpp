@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/job/job_table.hpp"
+#include "daemon/rank_environment/gpu_devices.hpp"
 #include "daemon/rank_environment/gpu_lists.hpp"
 #include "daemon/rank_environment/gpu_selection.hpp"
 #include "daemon/rank_environment/reservation.hpp"
@@ -14,7 +15,8 @@ namespace banyan {
 class GpuAssignment {
  public:
   // Does not refer to its arguments afterwards.
-  GpuAssignment(const Job& job, std::span<const std::string> job_environment);
+  GpuAssignment(const Job& job, std::span<const std::string> job_environment,
+                const GpuScope& scope);
 
   // Binds the local ranks whose programs have a gpu_binding. cpu_masks is indexed by local rank, or
   // empty. May block. Throws ShortageError or std::runtime_error.
@@ -32,6 +34,7 @@ class GpuAssignment {
   struct Program {
     wire::GpuBindingT binding;
     std::vector<GpuList> lists;
+    std::vector<std::string> rocm_gpus;    // the entries of its ROCR_VISIBLE_DEVICES, if any
     std::vector<GpuCandidate> candidates;  // for the entries of `lists`
   };
   struct BoundRank {
@@ -41,12 +44,11 @@ class GpuAssignment {
     size_t reserved_count = 0;        // the first so many of those have a reservation
   };
 
-  void find_candidates(Program& program, bool has_bound_cpus) const;
+  void find_candidates(Program& program) const;
+  GpuCandidate identify_gpu(const Program& program, std::string entry) const;
   void reserve_exclusive_gpus(std::span<const std::vector<uint32_t>> cpu_masks);
   [[noreturn]] void report_shortage(std::span<const GpuDemand> demands) const;
   void reserve_shared_gpus(const Program& program, BoundRank& rank);
-  // `use` is the index of a rank that shares the GPU, or marks the holder's job.
-  std::string get_reservation_name(const std::string& key, std::string_view use) const;
   bool reserve_gpu(const std::string& key, std::string_view use);
   // The ranks whose GPUs `rank` sees.
   std::vector<const BoundRank*> list_visible_ranks(const BoundRank& rank) const;
@@ -54,7 +56,7 @@ class GpuAssignment {
   JobId job_id_;
   JobId parent_job_id_;
   bool is_in_slurm_job_;
-  std::string scope_;  // identifies the numbering of the GPUs
+  std::string scope_;  // identifies the numbering of the GPUs that the daemon cannot identify
   std::vector<Program> programs_;
   std::map<Rank, BoundRank> ranks_;
   std::multimap<std::string, Reservation> reservations_;  // by GpuCandidate::key

@@ -1,9 +1,13 @@
 #include "daemon/rank_environment/gpu_devices.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <sstream>
 
 #include "daemon/rank_environment/hwloc_command.hpp"
+#include "os/process/environment.hpp"
+#include "os/process/variable_origins.hpp"
 
 namespace banyan {
 namespace {
@@ -15,7 +19,8 @@ std::vector<GpuDevice> discover_devices() {
   for (std::string line; std::getline(lines, line);) {
     std::istringstream fields(line);
     GpuDevice device;
-    fields >> device.variable_name >> device.uuid;
+    fields >> device.variable_name >> device.uuid >> device.pci_address;
+    if (device.pci_address == "-") device.pci_address.clear();
     if (device.uuid == "-") device.uuid.clear();
     device.index = std::ranges::count(devices, device.variable_name, &GpuDevice::variable_name);
     for (uint32_t cpu_number = 0; fields >> cpu_number;) device.near_cpus.insert(cpu_number);
@@ -26,6 +31,15 @@ std::vector<GpuDevice> discover_devices() {
 
 }  // namespace
 
+GpuScope find_gpu_scope(std::span<const std::string> daemon_environment, bool is_resident) {
+  const std::string job = os::find_scheduler_job(daemon_environment);
+  // Several nodes of Slurm can share a machine.
+  const auto node_name = os::find_variable(daemon_environment, "SLURMD_NODENAME").value_or("");
+  return {.name = job.empty() ? job : fmt::format("{}/{}", job, node_name),
+          .is_slurm_job = job.starts_with("SLURM_"),
+          .is_resident = is_resident};
+}
+
 std::span<const GpuDevice> list_gpu_devices() {
   static const std::vector<GpuDevice> devices = discover_devices();
   return devices;
@@ -35,7 +49,7 @@ const GpuDevice* find_gpu_device(std::span<const GpuDevice> devices, std::string
                                  std::string_view entry) {
   // Only ROCm reads the lists of other runtimes.
   if (std::ranges::count(devices, variable_name, &GpuDevice::variable_name) == 0) {
-    variable_name = "ROCR_VISIBLE_DEVICES";
+    variable_name = kRocmListVariable;
   }
   const auto device = std::ranges::find_if(devices, [&](const GpuDevice& candidate) {
     return candidate.variable_name == variable_name &&
@@ -44,6 +58,13 @@ const GpuDevice* find_gpu_device(std::span<const GpuDevice> devices, std::string
                 : entry.substr(0, entry.find('.')) == std::to_string(candidate.index));
   });
   return device == devices.end() ? nullptr : &*device;
+}
+
+bool has_only_rocm_devices() {
+  const auto count_devices = [](std::string_view variable_name) {
+    return std::ranges::count(list_gpu_devices(), variable_name, &GpuDevice::variable_name);
+  };
+  return count_devices(kRocmListVariable) != 0 && count_devices("CUDA_VISIBLE_DEVICES") == 0;
 }
 
 }  // namespace banyan

@@ -9,12 +9,24 @@
 
 namespace banyan {
 
+inline constexpr std::string_view kRocmListVariable = "ROCR_VISIBLE_DEVICES";
+
 struct GpuDevice {
   std::string variable_name;  // of its runtime's list
   uint32_t index = 0;         // among that runtime's GPUs, in the order of the PCI bus
   std::string uuid;           // empty if it is unknown
+  std::string pci_address;    // empty if it is unknown
   IndexSet near_cpus;
 };
+
+// The batch job that runs the daemon. Its cgroup may number the GPUs from 0.
+struct GpuScope {
+  std::string name;  // empty outside a job
+  bool is_slurm_job = false;
+  bool is_resident = false;  // a job's submitter need not be in the batch job that has the nodes
+};
+
+GpuScope find_gpu_scope(std::span<const std::string> daemon_environment, bool is_resident);
 
 // The first successful call runs banyan-hwloc and blocks. Thread-safe. Throws std::runtime_error.
 std::span<const GpuDevice> list_gpu_devices();
@@ -23,5 +35,8 @@ std::span<const GpuDevice> list_gpu_devices();
 // nullptr if it names none of `devices`.
 const GpuDevice* find_gpu_device(std::span<const GpuDevice> devices, std::string_view variable_name,
                                  std::string_view entry);
+
+// Whether the machine has AMD's GPUs and none of NVIDIA. Blocks and throws like list_gpu_devices.
+bool has_only_rocm_devices();
 
 }  // namespace banyan

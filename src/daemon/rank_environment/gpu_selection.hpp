@@ -11,7 +11,7 @@
 namespace banyan {
 
 struct GpuCandidate {
-  std::string key;  // equal for the entries that name one GPU
+  std::string key;  // equal for the entries that name one GPU, in all launches on the machine
   IndexSet near_cpus;
 };
 

@@ -5,6 +5,8 @@
 #include <asio/ip/host_name.hpp>
 
 #include "os/process/environment.hpp"
+#include "os/process/variable_origins.hpp"
+#include "spawn/step_variables.hpp"
 
 namespace banyan {
 namespace {
@@ -65,7 +67,7 @@ Environment find_login_changes(const Environment& launcher, const Environment& l
 
 Environment NodeEnvironment::make_job_environment(const wire::JobSpecT& job) const {
   Environment environment = job.environment;
-  if (step_variables.empty() && login_variables.empty()) return environment;
+  if (inherited_changes.empty() && login_variables.empty()) return environment;
   const bool is_launch_host = job.launch_host == host_name;
   Environment changes;
   for (const char* name : {"HOSTNAME", "HOST"}) {
@@ -76,7 +78,7 @@ Environment NodeEnvironment::make_job_environment(const wire::JobSpecT& job) con
     }
   }
   std::ranges::copy(login_variables.empty()
-                        ? step_variables
+                        ? inherited_changes
                         : find_login_changes(environment, login_variables, is_launch_host),
                     std::back_inserter(changes));
   for (std::string& change : changes) {
@@ -94,9 +96,19 @@ Environment NodeEnvironment::make_job_environment(const wire::JobSpecT& job) con
 NodeEnvironment get_node_environment(const wire::TicketT& ticket) {
   const wire::SpawnMethod method = ticket.options->spawn_method;
   const bool has_login = method == wire::SpawnMethod::Ssh || method == wire::SpawnMethod::Agent;
-  return {.host_name = asio::ip::host_name(),
-          .step_variables = ticket.step_variables,
-          .login_variables = has_login ? os::get_environment() : Environment{}};
+  Environment environment = os::get_environment();
+  NodeEnvironment node{.host_name = asio::ip::host_name(),
+                       .gpu_scope = find_gpu_scope(environment, ticket.options->is_resident)};
+  if (has_login) {
+    node.login_variables = std::move(environment);
+    return node;
+  }
+  node.inherited_changes = os::restore_user_environment(std::move(environment)).node_changes;
+  std::erase_if(node.inherited_changes, [](std::string_view change) {
+    return spawn::is_step_identity_variable(os::get_variable_name(change));
+  });
+  std::ranges::copy(ticket.step_variables, std::back_inserter(node.inherited_changes));
+  return node;
 }
 
 }  // namespace banyan

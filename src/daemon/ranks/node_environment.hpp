@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "daemon/rank_environment/gpu_devices.hpp"
 #include "wire/job_spec_generated.h"
 #include "wire/launch_generated.h"
 
@@ -15,10 +16,12 @@ struct NodeEnvironment {
   std::vector<std::string> make_job_environment(const wire::JobSpecT& job) const;
 
   std::string host_name;
-  // Of a daemon in a Slurm step, as in wire::Ticket.
-  std::vector<std::string> step_variables;
+  // Of a daemon without a login: NAME=VALUE to set and NAME to remove. They come from the node of a
+  // rank that has started the tree, and then from the daemon's Slurm step.
+  std::vector<std::string> inherited_changes;
   // The environment of a daemon that ssh or an agent has started.
   std::vector<std::string> login_variables;
+  GpuScope gpu_scope;
 };
 
 // That of the calling daemon.

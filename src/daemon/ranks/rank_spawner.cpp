@@ -75,22 +75,31 @@ RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_c
       settings_(job, node),
       output_(job, node),
       job_environment_(node_environment.make_job_environment(job.spec)),
+      programs_(list_local_programs(job)),
       variables_(job, node, job_environment_),
-      gpus_(job, job_environment_),
+      gpus_(job, job_environment_, node_environment.gpu_scope),
       task_prolog_(job.spec.task_prolog),
       needs_port_(job.spec.framework != wire::Framework::None && job.local_ranks.contains(0)) {
-  for (const auto& program : job.spec.programs) {
-    IndexSet ranks = IndexSet::from_wire(program->ranks) & ranks_without_program_;
-    if (ranks.empty() || program->arguments.empty()) continue;
-    ranks_without_program_ = ranks_without_program_ - ranks;
-    programs_.push_back({.ranks = std::move(ranks), .spec = *program});
-    std::string& directory = programs_.back().spec.working_directory;
-    if (directory.empty()) directory = job.spec.working_directory;
-  }
   if (!job.spec.binding || !ranks_without_program_.empty()) return;
   for (const Rank rank : job.local_ranks.to_vector()) {
     cpu_counts_.push_back(get_program(rank).spec.cpus_per_rank);
   }
+}
+
+std::vector<RankSpawner::Program> RankSpawner::list_local_programs(const Job& job) {
+  std::vector<Program> programs;
+  for (const auto& program : job.spec.programs) {
+    IndexSet ranks = IndexSet::from_wire(program->ranks) & ranks_without_program_;
+    if (ranks.empty() || program->arguments.empty()) continue;
+    ranks_without_program_ = ranks_without_program_ - ranks;
+    programs.push_back({.ranks = std::move(ranks),
+                        .spec = *program,
+                        .origins = {job.spec.launch_host, job.spec.environment, job_environment_,
+                                    program->environment}});
+    std::string& directory = programs.back().spec.working_directory;
+    if (directory.empty()) directory = job.spec.working_directory;
+  }
+  return programs;
 }
 
 void RankSpawner::use_broadcast_files(const std::string& directory) {
@@ -148,6 +157,8 @@ std::optional<LaunchError> RankSpawner::resolve_program(Program& program) const 
                        "cannot enter the working directory '" + directory + "': " + cause};
   }
   if (!program.executable.empty()) return std::nullopt;  // a copy of --broadcast
+  const bool is_searched = program.spec.arguments.front().find('/') == std::string::npos;
+  if (is_searched && !task_prolog_.empty()) return std::nullopt;  // it may export PATH
   try {
     program.executable =
         os::select_executable(program.spec.arguments.front(), list_executable_paths(program));
@@ -184,6 +195,12 @@ RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlo
   try {
     if (!staged.task_prolog.empty()) {
       run_task_prologs(staged.task_prolog, staged.options, slots, staged.prolog_stop_token);
+    }
+    if (os::ProcessOptions& options = staged.options; options.executable.empty()) {
+      const std::string& name = options.arguments.front();
+      options.executable = os::select_executable(
+          name, os::list_executable_paths(name, options.environment, options.working_directory,
+                                          /*searches_working_directory=*/true));
     }
     os::Process process = slots.spawn_process(std::move(staged.options));
     staged.group_killer.set_group(process.get_pid());
@@ -227,7 +244,6 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
                              .timer_slack = timer_slack_};
   variables_.append_rank_variables(program.spec, rank, local_rank, gpus_.get_own_devices(rank),
                                    options.environment);
-  gpus_.append_rank_variables(rank, options.environment);
   if (inheritance.standard_input) {
     options.descriptors.push_back({inheritance.standard_input->get(), STDIN_FILENO});
   }
@@ -236,9 +252,16 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
     options.environment.push_back(format_variable(inherited.variable_name, child_descriptor));
     options.descriptors.push_back({inherited.descriptor->get(), child_descriptor++});
   }
+  const size_t launch_variable_count = options.environment.size();
+  gpus_.append_rank_variables(rank, options.environment);
   if (!program.shared_environment) {
     program.shared_environment = make_shared_environment(program, inheritance, options.environment);
+    os::remove_variable(*program.shared_environment, os::kOriginsVariable);
+    program.origins.add_shared_environment(*program.shared_environment, options.environment);
   }
+  const std::span<const std::string> variables = options.environment;
+  options.environment.push_back(program.origins.make_variable(
+      variables.first(launch_variable_count), variables.subspan(launch_variable_count)));
   options.shared_environment = *program.shared_environment;
   settings_.apply_to_options(local_rank, options);
   return options;

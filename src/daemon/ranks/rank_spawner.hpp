@@ -14,6 +14,7 @@
 #include "daemon/ranks/rank_variables.hpp"
 #include "os/process/descriptor_slots.hpp"
 #include "os/process/group_killer.hpp"
+#include "os/process/variable_origins.hpp"
 
 namespace banyan {
 
@@ -77,13 +78,15 @@ class RankSpawner {
   struct Program {
     IndexSet ranks;
     wire::ProgramT spec;
-    std::string executable;
+    os::OriginRecorder origins;
+    std::string executable;  // empty if it is searched after the task prologs
     // The variables that are equal for all ranks. Set by the first make_options.
     std::optional<std::vector<std::string>> shared_environment;
   };
 
   std::vector<std::string> list_executable_paths(const Program& program) const;
   std::optional<LaunchError> resolve_program(Program& program) const;
+  std::vector<Program> list_local_programs(const Job& job);
   Program& get_program(Rank rank);
   os::ProcessOptions make_options(Rank rank, uint32_t local_rank, RankInheritance& inheritance);
   std::vector<std::string> make_shared_environment(const Program& program,
@@ -93,13 +96,13 @@ class RankSpawner {
   uint64_t changed_signals_ = 0;  // set by the first stage_rank
   int nice_increment_;
   std::chrono::nanoseconds timer_slack_;
-  std::vector<Program> programs_;
   IndexSet ranks_without_program_;
   RankSettings settings_;
   OutputSettings output_;
   std::vector<uint32_t> cpu_counts_;  // indexed by local rank
   std::vector<std::string> warnings_;
   std::vector<std::string> job_environment_;
+  std::vector<Program> programs_;  // precedes variables_, which changes job_environment_
   RankVariables variables_;
   GpuAssignment gpus_;
   std::string task_prolog_;

@@ -16,6 +16,12 @@ namespace {
 // execve refuses a variable of 128 KiB, and all of them share a quarter of the stack limit.
 constexpr size_t kMaxListSize = size_t{64} << 10;
 
+constexpr std::string_view kRanksPerNodeVariable = "SLURM_NTASKS_PER_NODE";
+
+bool is_explicit(const wire::JobSpecT& job, std::string_view name) {
+  return std::ranges::count(job.explicit_variable_names, name) != 0;
+}
+
 // The rank count of each of the job's nodes.
 std::vector<uint32_t> count_node_ranks(const JobMap& map) {
   const IndexSet& nodes = map.get_all_nodes();
@@ -66,7 +72,7 @@ std::vector<std::string> list_true_inputs(const JobMap& map, std::span<const uin
     entries.push_back("SLURM_TASKS_PER_NODE=" + format_slurm_counts(counts));
   }
   if (std::ranges::adjacent_find(counts, std::not_equal_to<>()) == counts.end()) {
-    entries.push_back(fmt::format("SLURM_NTASKS_PER_NODE={}", counts.front()));
+    entries.push_back(fmt::format("{}={}", kRanksPerNodeVariable, counts.front()));
     entries.push_back(fmt::format("PALS_PPN={}", counts.front()));
   }
   return entries;
@@ -94,13 +100,17 @@ RankVariables::RankVariables(const Job& job, NodeIndex node,
     std::erase(job_environment, "OMPI_MCA_schizo=ompi");
     os::remove_variable(job_environment, "I_MPI_PMI_LIBRARY");  // likewise Intel MPI
   }
+  // PyTorch Lightning requires it beside SLURM_NTASKS. It is removed below if the nodes differ.
+  const bool needs_ranks_per_node = job.spec.framework == wire::Framework::Torch ||
+                                    os::find_variable(job_environment, kRanksPerNodeVariable);
+  if (is_in_slurm_job_ && needs_ranks_per_node && !is_explicit(job.spec, kRanksPerNodeVariable)) {
+    os::set_variable(job_environment,
+                     fmt::format("{}={}", kRanksPerNodeVariable, job.local_ranks.size()));
+  }
   std::vector<std::string> true_inputs;
   std::erase_if(job_environment, [&](const std::string& entry) {
     const std::string_view name = os::get_variable_name(entry);
-    if (!spawn::is_layout_variable(name) ||
-        std::ranges::count(job.spec.explicit_variable_names, name) != 0) {
-      return false;
-    }
+    if (!spawn::is_layout_variable(name) || is_explicit(job.spec, name)) return false;
     if (true_inputs.empty()) true_inputs = list_true_inputs(job.map, count_node_ranks(job.map));
     return std::ranges::count(true_inputs, entry) == 0;
   });
@@ -182,9 +192,9 @@ void RankVariables::append_variables(std::initializer_list<std::string_view> nam
   for (const std::string_view name : names) {
     if (name.starts_with("SLURM_") && !is_in_slurm_job_) continue;
     if (!job_.spec.has_mpi_world && os::match_variable_name(name, kMpiPatterns)) continue;
-    const bool is_explicit = os::find_variable(program.environment, name) ||
-                             std::ranges::count(job_.spec.explicit_variable_names, name) != 0;
-    if (is_explicit && !name.starts_with("BANYAN_")) continue;
+    const bool has_option =
+        os::find_variable(program.environment, name) || is_explicit(job_.spec, name);
+    if (has_option && !name.starts_with("BANYAN_")) continue;
     environment.push_back(std::string(name).append("=").append(value));
   }
 }

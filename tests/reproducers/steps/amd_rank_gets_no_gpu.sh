@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The launcher has ROCR_VISIBLE_DEVICES and CUDA_VISIBLE_DEVICES with all four AMD GPUs, as Slurm sets
 # them by default. HIP takes the second list as indexes into the first. Each rank must get one GPU.
 # CONTROL=1 sets only ROCR_VISIBLE_DEVICES.

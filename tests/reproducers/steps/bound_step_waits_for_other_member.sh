@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # In a cold launch with too few CPUs for all bound ranks, a step waits for another member's step. Coupled members then hang.
 # CONTROL=1 runs the same members without --reserve.
 . "$(dirname "$0")/../support/site.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A rank of a --framework torch job launches another job. All of its ranks get that rank's RANK, WORLD_SIZE and MASTER_PORT.
 # CONTROL=1 omits --framework.
 . "$(dirname "$0")/../support/site.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # An Open MPI job that a rank of a child job launches inherits OMPI_PARENT_PORT, and waits in MPI_Init for a
 # parent that it does not have. CONTROL=1 launches it from the owner's rank.
 . "$(dirname "$0")/../support/cross_job.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Two jobs of PBS or LSF share a host, and a device cgroup gives each a GPU of its own, numbered 0.
 # Neither may wait for the other. CONTROL=1 omits the cgroups, so that both jobs see both GPUs.
 . "$(dirname "$0")/../support/two_users.sh"

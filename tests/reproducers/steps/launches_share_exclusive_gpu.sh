@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # One launch sees only GPU 1, as in a device cgroup or a container with the host's network. Another
 # sees GPUs 0 and 1. They must not both get GPU 1. CONTROL=1 lets the first see both and name GPU 1.
 . "$(dirname "$0")/../support/two_users.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # In a Slurm job, ranks get SLURM_NTASKS without SLURM_NTASKS_PER_NODE, which PyTorch Lightning refuses unless torchrun has started it.
 # The rank tests that condition. CONTROL=1 runs it under srun.
 . "$(dirname "$0")/../support/site.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # PALS_NRANKS replaces the command line's --reserve, so the steps silently have fewer ranks.
 # CONTROL=1 omits the variable.
 . "$(dirname "$0")/../support/site.sh"

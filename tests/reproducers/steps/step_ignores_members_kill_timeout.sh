@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With --reserve, a model that needs 8 s to write its checkpoint gets SIGKILL after 5 s, despite --kill-timeout 60.
 # CONTROL=1 runs the same model behind the same script, without --reserve.
 . "$(dirname "$0")/../support/site.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Each host's login has its own GPU list and TMPDIR. A step's ranks on n2 get those of the script's node, n1.
 # CONTROL=1 runs the same ranks without --reserve.
 . "$(dirname "$0")/../support/site.sh"

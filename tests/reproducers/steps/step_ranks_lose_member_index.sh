@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The ranks of every member's steps have BANYAN_MEMBER_INDEX=0, and no BANYAN_RETRY_COUNT.
 # CONTROL=1 runs the same model without --reserve.
 . "$(dirname "$0")/../support/site.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # In a PBS job with I_MPI_PERHOST set, a step fails on every host but the first, which alone has $PBS_NODEFILE.
 # CONTROL=1 omits I_MPI_PERHOST.
 . "$(dirname "$0")/../support/site.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # In a Slurm job, a step of --reserve ignores --gpus-per-task, --cpus-per-task, --distribution and SLURM_CPU_BIND.
 # CONTROL=1 runs the same ranks without --reserve. Needs 2 CPUs.
 . "$(dirname "$0")/../support/site.sh"

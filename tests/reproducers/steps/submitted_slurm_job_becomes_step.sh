@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A --reserve script submits the next cycle with sbatch. That job's launcher takes itself for a step of the old member.
 # CONTROL=1 submits it from a rank, without --reserve.
 . "$(dirname "$0")/../support/site.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A resident tree outside Slurm gives one exclusive GPU to two jobs, if two Slurm jobs submit them.
 # CONTROL=1 submits both from the login host.
 . "$(dirname "$0")/../support/site.sh"

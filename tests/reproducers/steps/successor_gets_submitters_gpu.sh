@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A rank with an exclusive GPU submits its successor. The successor's ranks get that rank's GPU on every host.
 # CONTROL=1 submits it from a rank without a GPU.
 . "$(dirname "$0")/../support/site.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The task prolog exports a PATH that has the program, but the program is searched before the prolog runs.
 # CONTROL=1 runs the same command with srun.
 . "$(dirname "$0")/../support/site.sh"

@@ -133,7 +133,11 @@ TEST_F(ProcessRankHostTest, SetsVariablesOnceAndOverridesInheritedOnes) {
   inheritance_.environment = {"NAME=front end"};
   ASSERT_FALSE(start_job(spec));
   run_until_drained();
-  EXPECT_EQ(record_.stdout_texts[4],
+  std::string text = record_.stdout_texts[4];
+  const size_t offset = text.find("BANYAN_VARIABLE_ORIGINS=");
+  ASSERT_NE(offset, std::string::npos);
+  text.erase(offset, text.find('\n', offset) + 1 - offset);
+  EXPECT_EQ(text,
             "NAME=front end\nBANYAN_RANK=4\nOMPI_COMM_WORLD_RANK=4\nPALS_RANKID=4\n"
             "BANYAN_LOCAL_RANK=1\n"
             "OMPI_COMM_WORLD_LOCAL_RANK=1\nOMPI_COMM_WORLD_NODE_RANK=1\nMPI_LOCALRANKID=1\n"

@@ -18,9 +18,13 @@ size_t get_word_size(std::string_view text) {
 
 Pmi1Request::Pmi1Request(std::string_view line) {
   while (!line.empty() && field_count_ < fields_.size()) {
-    const bool is_last = line.starts_with("message=") ||
+    const bool is_service = line.starts_with("service=") && find_field("cmd");
+    const bool is_last = is_service || line.starts_with("message=") ||
                          (line.starts_with("value=") && find_field("kvsname") && find_field("key"));
-    const std::string_view word = is_last ? line : line.substr(0, get_word_size(line));
+    std::string_view word = is_last ? line : line.substr(0, get_word_size(line));
+    if (is_service && find_field("cmd") == "publish_name" && !find_field("port")) {
+      word = line.substr(0, line.rfind(" port="));
+    }
     if (const size_t separator = word.find('='); separator != std::string_view::npos) {
       fields_[field_count_++] = {word.substr(0, separator), word.substr(separator + 1)};
     }

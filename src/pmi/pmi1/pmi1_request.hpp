@@ -8,7 +8,8 @@ namespace banyan::pmi {
 
 // One line of the PMI-1 wire protocol: NAME=VALUE fields in any order, separated by blanks. A
 // backslash keeps the next character in the field. A `value` that follows `kvsname` and `key`, and
-// a `message`, extend to the end of the line.
+// a `message`, extend to the end of the line. So does a `service` that follows `cmd`, or in a
+// publication to the last `port`, because MPICH escapes nothing.
 class Pmi1Request {
  public:
   // `line` has no newline, and must outlive the request.

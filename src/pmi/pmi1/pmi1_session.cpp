@@ -37,6 +37,9 @@ void Pmi1Session::handle_input(std::string_view input) {
       // The host may call handle_input again from a handler.
       handle_line(std::exchange(partial_line_, {}).append(part));
     }
+    if (spawn_parser_ && spawn_parser_->is_complete()) {
+      start_spawn(/*has_more_input=*/!input.empty());
+    }
   }
 }
 
@@ -66,13 +69,21 @@ void Pmi1Session::handle_line(std::string_view line) {
 
 void Pmi1Session::handle_spawn_line(std::string_view line) {
   try {
-    if (!spawn_parser_ || !spawn_parser_->add_line(line)) return;
+    if (spawn_parser_) spawn_parser_->add_line(line);
   } catch (const std::invalid_argument& error) {
     fail_session(error.what());
-    return;
   }
+}
+
+// A client waits for the response, so further input is the rest of an argument that has "endcmd".
+void Pmi1Session::start_spawn(bool has_more_input) {
+  if (!spawn_parser_) return;
   SpawnParser parser = std::move(*spawn_parser_);
   spawn_parser_.reset();
+  if (has_more_input) {
+    fail_session("text follows the end of a spawn request; no argument can have a newline");
+    return;
+  }
   state_ = State::kWaiting;
   host_.start_spawn(std::move(parser));
 }

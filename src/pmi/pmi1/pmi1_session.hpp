@@ -65,6 +65,7 @@ class Pmi1Session {
   void handle_line(std::string_view line);
   void handle_command(std::string_view command, const Pmi1Request& request);
   void handle_spawn_line(std::string_view line);
+  void start_spawn(bool has_more_input);
   void handle_init(const Pmi1Request& request);
   void handle_put(const Pmi1Request& request);
   void handle_get(const Pmi1Request& request);

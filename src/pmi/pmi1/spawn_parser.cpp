@@ -7,33 +7,44 @@
 
 namespace banyan::pmi {
 
-bool SpawnParser::add_line(std::string_view line) {
+void SpawnParser::add_line(std::string_view line) {
   size_ += line.size() + 1;
   if (line == "endcmd") {
+    const uint32_t program_count = take_count("totspawns");
     add_program();
-    const bool is_last = request_.programs.size() >= get_count("totspawns");
+    fields_.erase("mcmd");
+    fields_.erase("spawnssofar");
+    if (!fields_.empty()) refuse_line(fields_.begin()->first + '=' + fields_.begin()->second);
     fields_.clear();
-    return is_last;
+    is_complete_ = request_.programs.size() >= program_count;
+    return;
   }
-  if (line.empty()) return false;
+  if (line.empty() && fields_.empty()) return;
   const size_t separator = line.find('=');
-  if (separator == std::string_view::npos) {
-    throw std::invalid_argument("a line of a spawn request is not NAME=VALUE");
+  if (separator == std::string_view::npos ||
+      !fields_.emplace(line.substr(0, separator), line.substr(separator + 1)).second) {
+    refuse_line(line);
   }
-  fields_.insert_or_assign(std::string(line.substr(0, separator)), line.substr(separator + 1));
-  return false;
 }
 
-const std::string& SpawnParser::get_field(const std::string& name) const {
-  const auto field = fields_.find(name);
-  if (field == fields_.end()) throw std::invalid_argument("a spawn request lacks " + name);
-  return field->second;
+// MPICH does not escape a newline, so the text after it arrives as a line of the request.
+void SpawnParser::refuse_line(std::string_view line) {
+  if (!request_.error.empty()) return;
+  request_.error = fmt::format(
+      "a program, argument or info value has a newline, which PMI-1 cannot carry, before '{:.64}'",
+      line);
+}
+
+std::string SpawnParser::take_field(const std::string& name) {
+  auto field = fields_.extract(name);
+  if (!field) throw std::invalid_argument("a spawn request lacks " + name);
+  return std::move(field.mapped());
 }
 
 // An absent count is 0.
-uint32_t SpawnParser::get_count(const std::string& name) const {
+uint32_t SpawnParser::take_count(const std::string& name) {
   if (!fields_.contains(name)) return 0;
-  const std::string& text = get_field(name);
+  const std::string text = take_field(name);
   uint32_t count = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
   if (error != std::errc() || end != text.data() + text.size()) {
@@ -44,22 +55,23 @@ uint32_t SpawnParser::get_count(const std::string& name) const {
 
 void SpawnParser::add_program() {
   auto& program = request_.programs.emplace_back(std::make_unique<wire::SpawnProgramT>());
-  program->rank_count = get_count("nprocs");
-  program->arguments = {get_field("execname")};
-  for (uint32_t index = 0; index < get_count("argcnt"); ++index) {
-    program->arguments.push_back(get_field(fmt::format("arg{}", index + 1)));
+  program->rank_count = take_count("nprocs");
+  program->arguments = {take_field("execname")};
+  for (uint32_t index = 0, count = take_count("argcnt"); index < count; ++index) {
+    program->arguments.push_back(take_field(fmt::format("arg{}", index + 1)));
   }
   auto& info = infos_.emplace_back();
-  for (uint32_t index = 0; index < get_count("info_num"); ++index) {
-    info[get_field(fmt::format("info_key_{}", index))] =
-        get_field(fmt::format("info_val_{}", index));
+  for (uint32_t index = 0, count = take_count("info_num"); index < count; ++index) {
+    const std::string key = take_field(fmt::format("info_key_{}", index));
+    info[key] = take_field(fmt::format("info_val_{}", index));
   }
   // Older clients repeat the pairs in each block.
-  if (!request_.initial_values.empty()) return;
-  for (uint32_t index = 0; index < get_count("preput_num"); ++index) {
-    request_.initial_values.push_back(std::make_unique<wire::KeyValueT>(
-        wire::KeyValueT{.key = get_field(fmt::format("preput_key_{}", index)),
-                        .value = get_field(fmt::format("preput_val_{}", index))}));
+  const bool is_repetition = !request_.initial_values.empty();
+  for (uint32_t index = 0, count = take_count("preput_num"); index < count; ++index) {
+    wire::KeyValueT pair{.key = take_field(fmt::format("preput_key_{}", index)),
+                         .value = take_field(fmt::format("preput_val_{}", index))};
+    if (is_repetition) continue;
+    request_.initial_values.push_back(std::make_unique<wire::KeyValueT>(std::move(pair)));
   }
 }
 

@@ -11,22 +11,25 @@ namespace banyan::pmi {
 
 class SpawnParser {
  public:
-  // `line` follows the first `mcmd=spawn`. Returns true if it completes the request. Throws
-  // std::invalid_argument if the request is malformed.
-  bool add_line(std::string_view line);
+  // `line` follows the first `mcmd=spawn`. Throws std::invalid_argument if a block lacks a field.
+  void add_line(std::string_view line);
+  bool is_complete() const { return is_complete_; }
   // The size of the lines so far.
   size_t get_size() const { return size_; }
-  // Of a complete request: the programs and initial values.
+  // Of a complete request: the programs and initial values, and an error if it had an unknown,
+  // repeated or malformed line.
   wire::SpawnRequestT take_request() { return std::move(request_); }
   // The info pairs of each program.
   const std::vector<std::map<std::string, std::string>>& get_infos() const { return infos_; }
 
  private:
-  const std::string& get_field(const std::string& name) const;
-  uint32_t get_count(const std::string& name) const;
+  std::string take_field(const std::string& name);
+  uint32_t take_count(const std::string& name);
+  void refuse_line(std::string_view line);
   void add_program();
 
   size_t size_ = 0;
+  bool is_complete_ = false;
   std::map<std::string, std::string> fields_;  // of the open block
   wire::SpawnRequestT request_;
   std::vector<std::map<std::string, std::string>> infos_;

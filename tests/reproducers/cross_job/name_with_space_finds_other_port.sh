@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With MPICH 5, a service name is cut at its first space, so a lookup returns the port of another service.
 # A fix may keep the whole name or refuse it. CONTROL=1 has underscores in place of the spaces.
 . "$(dirname "$0")/../support/cross_job.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A program of MPICH 5 passes two lines of a settings file as one argument of MPI_Comm_spawn. The
 # spawn may be refused, but must not run another program. CONTROL=1 joins the lines with a space.
 . "$(dirname "$0")/../support/two_users.sh"

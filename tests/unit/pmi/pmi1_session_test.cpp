@@ -110,6 +110,28 @@ TEST_F(Pmi1SessionTest, FailsOnASpawnThatLacksAnArgument) {
   EXPECT_THAT(host.failures, ElementsAre("a spawn request lacks arg1"));
 }
 
+TEST_F(Pmi1SessionTest, RefusesASpawnWithANewlineInAnArgument) {
+  for (const std::string rest : {"execname=b", "name=value", "arg2=c", "text", ""}) {
+    send_request("mcmd=spawn\nnprocs=1\nexecname=a\nargcnt=1\narg1=x\n" + rest + "\nendcmd");
+    EXPECT_THAT(host.spawns.back().take_request().error, HasSubstr("newline")) << rest;
+    session.complete_spawn(/*has_succeeded=*/false);
+  }
+  EXPECT_THAT(host.failures, testing::IsEmpty());
+}
+
+TEST_F(Pmi1SessionTest, StartsNoSpawnThatAnArgumentHasEnded) {
+  session.handle_input("mcmd=spawn\nnprocs=1\nexecname=a\nargcnt=1\narg1=x\nendcmd\nendcmd\n");
+  EXPECT_THAT(host.spawns, testing::IsEmpty());
+  EXPECT_THAT(host.failures, ElementsAre(HasSubstr("newline")));
+}
+
+TEST(Pmi1RequestTest, ServiceNameKeepsItsSpaces) {
+  const Pmi1Request publication("cmd=publish_name service=a port=b c port=d");
+  EXPECT_EQ(publication.find_field("service"), "a port=b c");
+  EXPECT_EQ(publication.find_field("port"), "d");
+  EXPECT_EQ(Pmi1Request("cmd=lookup_name service=a port=b c").find_field("service"), "a port=b c");
+}
+
 TEST_F(Pmi1SessionTest, ReportsAFailedBarrier) {
   EXPECT_EQ(send_request("cmd=barrier_in"), "");
   session.complete_barrier(/*has_succeeded=*/false);

@@ -97,10 +97,11 @@ std::shared_ptr<const os::FileDescriptor> OutputFile::acquire_descriptor() const
   return own_descriptor;
 }
 
-void remove_retry_files(const std::string& path, uint32_t max_retry_count,
-                        const std::atomic<bool>& is_cancelled) {
+void remove_retry_files(const std::string& path, const std::string& child_suffix,
+                        uint32_t max_retry_count, const std::atomic<bool>& is_cancelled) {
+  const std::string stem = path.substr(0, path.size() - child_suffix.size());
   for (uint32_t retry_count = 1; !is_cancelled; ++retry_count) {
-    const std::string retry_path = path + get_retry_suffix(retry_count);
+    const std::string retry_path = (stem + get_retry_suffix(retry_count)).append(child_suffix);
     if (struct stat status{}; !is_own_regular_file(retry_path, status)) {
       if (retry_count >= max_retry_count) return;
     } else if (!os::describe_protected_file(retry_path) && !is_cancelled) {

@@ -40,8 +40,9 @@ struct OutputFile {
 };
 
 // Removes the regular files that retries of an earlier run have written for `path`. An attempt may
-// have had none, so the search passes gaps up to max_retry_count.
-void remove_retry_files(const std::string& path, uint32_t max_retry_count,
-                        const std::atomic<bool>& is_cancelled);
+// have had none, so the search passes gaps up to max_retry_count. `path` ends with child_suffix,
+// which follows a retry's own.
+void remove_retry_files(const std::string& path, const std::string& child_suffix,
+                        uint32_t max_retry_count, const std::atomic<bool>& is_cancelled);
 
 }  // namespace banyan

@@ -88,9 +88,9 @@ OutputFile OutputSettings::create_file(const std::string& pattern, Rank rank) co
   });
   // A spawned job appends to the files that its owner's ranks share, and has its own rank files.
   const bool is_owners_file = child_index_ != 0 && !has_rank_placeholder(pattern);
-  const std::string suffix = child_index_ == 0 || is_owners_file
-                                 ? suffix_
-                                 : fmt::format("{}.child{}", suffix_, child_index_);
+  const std::string child_suffix =
+      child_index_ == 0 || is_owners_file ? "" : fmt::format(".child{}", child_index_);
+  const std::string suffix = suffix_ + child_suffix;
   if (std::error_code error; !suffix.empty() && !std::filesystem::is_character_file(path, error)) {
     path += suffix;
   }
@@ -109,8 +109,9 @@ OutputFile OutputSettings::create_file(const std::string& pattern, Rank rank) co
   if (keeps_content) old_content = OldContent::kKeep;
   OutputFile file{.path = std::move(path), .file_mode_mask = file_mode_mask_};
   const bool has_existed = file.open_file(old_content, is_cancelled_, description);
-  if (file.inode_id && suffix.empty() && !keeps_content && (has_existed || max_retry_count_ != 0)) {
-    remove_retry_files(file.path, max_retry_count_, is_cancelled_);
+  if (file.inode_id && suffix_.empty() && !keeps_content &&
+      (has_existed || max_retry_count_ != 0)) {
+    remove_retry_files(file.path, child_suffix, max_retry_count_, is_cancelled_);
   }
   return file;
 }

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A rerun removes the .retryN files of the earlier run's ranks, but not those of its children. CONTROL=1 has no child.
 . "$(dirname "$0")/../support/cross_job.sh"
 build_pmix_program spawn_command

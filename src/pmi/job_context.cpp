@@ -307,8 +307,8 @@ void JobContext::watch_job(JobId remote_job_id, RemoteJobs::Completion completio
   node_.remote_jobs.watch_job(job_.id, remote_job_id, std::move(completion));
 }
 
-void JobContext::release_values(JobId remote_job_id) {
-  node_.remote_jobs.release_values(job_.id, remote_job_id);
+void JobContext::set_value_retention(JobId remote_job_id, ValueRetention retention) {
+  node_.remote_jobs.set_retention(job_.id, remote_job_id, retention);
 }
 
 void JobContext::access_names(Rank rank, wire::NameRequestT request,

@@ -61,6 +61,9 @@ class JobContext {
   // initialized as often. This is always assumed of a rank's first program.
   void require_local_ranks(Rank rank);
   void finalize_rank(Rank rank, Protocol protocol);
+  bool has_session(Rank rank, Protocol protocol) const {
+    return sessions_.contains({rank, protocol});
+  }
   void abort_rank(Rank rank, int exit_code, std::string_view message);
   // A rank of any node has aborted.
   void handle_abort(const wire::AbortPendingT& abort);
@@ -109,7 +112,7 @@ class JobContext {
 
   // As in RemoteJobs and NameClient. A completion runs like a Continuation.
   void watch_job(JobId remote_job_id, RemoteJobs::Completion completion);
-  void release_values(JobId remote_job_id);
+  void set_value_retention(JobId remote_job_id, ValueRetention retention);
   void access_names(Rank rank, wire::NameRequestT request, NameClient::Completion completion);
 
   // Never delivers inline. `node` may be this one.

@@ -22,6 +22,7 @@ wire::pmi::JobDescriptionT describe_job(const wire::JobSpecT& spec, const JobMap
   description.host_names = spec.host_names;
   description.job_name = format_job_name(spec.job_id, spec.name_secret);
   description.node = node;
+  description.may_share_nodes = spec.shared_rank_count != 0;
   description.universe_size = std::max(spec.universe_size, map.get_rank_count());
   if (is_spawned(spec)) {
     description.parent_name = format_job_name(spec.child->parent_run_id, spec.name_secret);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/job/job_family.hpp"
+
 namespace banyan {
 namespace {
 
@@ -29,6 +31,9 @@ std::unique_ptr<wire::ProgramT> make_program(const wire::ProgramT& parent_progra
   program->ranks = {{first_rank, request.rank_count}};
   program->arguments = request.arguments;
   program->environment = parent_program.environment;
+  std::erase_if(program->environment, [](const std::string& variable) {
+    return variable.substr(0, variable.find('=')) == kParentPortVariable;
+  });
   program->working_directory = parent_program.working_directory;
   program->cpus_per_rank = parent_program.cpus_per_rank;
   if (parent_program.gpu_binding) {

@@ -136,6 +136,17 @@ void FenceParticipant::enter_collective(JobId job_id, Rank rank, const IndexSet&
   advance_set(*state, set);
 }
 
+void FenceParticipant::fail_pending_fences(JobId job_id, const IndexSet& participants,
+                                           RankInterface interface, uint64_t tag) {
+  JobState* state = find_job_state(job_id);
+  if (state == nullptr) return;
+  const auto entry = state->sets.find(get_fence_subject(participants, interface, tag));
+  if (entry == state->sets.end()) return;
+  SetState& set = entry->second;
+  set.is_abandoned = true;
+  if (set.round) set.round->report_faults(find_faults(state->job, set));
+}
+
 void FenceParticipant::disable_streaming(JobId job_id) {
   if (JobState* state = find_job_state(job_id)) state->allows_streaming = false;
 }
@@ -179,7 +190,8 @@ FenceParticipant::SetState& FenceParticipant::find_or_create_set(JobState& state
 FenceFaults FenceParticipant::find_faults(const Job& job, const SetState& set) {
   const IndexSet exited_ranks =
       (job.get_ended_ranks(set.interface) - job.dead_local_ranks) & set.participants;
-  return {.exited_ranks = set.queue.select_absent_ranks(exited_ranks),
+  return {.exited_ranks = set.is_abandoned ? job.local_ranks & set.participants
+                                           : set.queue.select_absent_ranks(exited_ranks),
           .dead_ranks = (job.dead_local_ranks | job.dead_ranks) & set.participants,
           .pending_fence_count = set.queue.get_pending_count()};
 }

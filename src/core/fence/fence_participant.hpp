@@ -51,6 +51,10 @@ class FenceParticipant : private JobObserver {
                         const wire::CollectiveCall& call, ByteSpan input,
                         CollectiveCompletion completion,
                         RankInterface interface = RankInterface::kLibbanyan, uint64_t tag = 0);
+  // The fences of this set that local ranks have entered get kRanksLost on all nodes, unless they
+  // are already confirmed. No completion runs inline.
+  void fail_pending_fences(JobId job_id, const IndexSet& participants, RankInterface interface,
+                           uint64_t tag);
   // Whether `rank` has kMaxPendingFencesPerRank, so that another would get kLimitExceeded.
   bool has_max_pending_fences(JobId job_id, Rank rank) {
     JobState* state = find_job_state(job_id);
@@ -100,6 +104,7 @@ class FenceParticipant : private JobObserver {
     FenceId id;  // of the current fence
     EntryQueue queue;
     bool has_lost_ranks = false;        // so every later fence fails too
+    bool is_abandoned = false;          // by fail_pending_fences
     std::unique_ptr<FenceRound> round;  // null until this node learns of the current fence
   };
   struct JobState {

@@ -16,7 +16,8 @@ std::string get_record_key(JobId job_id, JobId remote_job_id) {
 wire::RemoteJobStateT make_state(const Job& job) {
   return {.remote_job_id = job.id,
           .dead_ranks = job.get_failed_ranks().to_wire(),
-          .ended_ranks = (job.dead_ranks | job.finished_ranks).to_wire()};
+          .ended_ranks = (job.dead_ranks | job.finished_ranks).to_wire(),
+          .unreachable_ranks = job.dead_ranks.to_wire()};
 }
 
 }  // namespace

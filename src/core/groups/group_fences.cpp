@@ -114,9 +114,11 @@ void GroupFences::handle_remote_state(JobId job_id, const RemoteJob& remote_job)
   });
   std::vector<std::pair<VoteKey, GroupMembers>> failures;
   for (const auto& [key, round] : rounds_) {
-    if (has_lost_member(round.members)) {
-      failures.emplace_back(key, find_lost_members(job_id, round.members));
-    }
+    if (!has_lost_member(round.members)) continue;
+    failures.emplace_back(key, find_lost_members(job_id, round.members));
+    // The job's later callers fail without entering its own fence.
+    job_fences_.fail_pending_fences(job_id, round.members.at(job_id), RankInterface::kPmi,
+                                    key.subject);
   }
   for (const auto& [key, lost_members] : failures) {
     fail_calls(key, job_id, Status::kRanksLost, lost_members);
@@ -232,17 +234,18 @@ GroupFences::TreePosition GroupFences::find_position(const Round& round) const {
   }
 }
 
-// A job's limit applies to the values of other jobs, beside those in its store.
-std::optional<JobId> GroupFences::find_full_job(const Round& round) const {
+// A job's limit applies to the values of other jobs, beside those in its store. This evicts what it
+// must.
+std::optional<JobId> GroupFences::find_full_job(const Round& round) {
   for (const auto& [job_id, calls] : round.calls) {
-    size_t size_bytes = remote_jobs_.get_value_bytes(job_id);
-    if (const auto entry = round.added_bytes.find(job_id); entry != round.added_bytes.end()) {
-      size_bytes += entry->second;
-    }
     const auto segment = store_.get_segment(job_id);
+    if (!segment) continue;
+    const auto entry = round.added_bytes.find(job_id);
+    const size_t added_bytes = entry == round.added_bytes.end() ? 0 : entry->second;
     const size_t limit_bytes = job_table_.find_job(job_id)->spec.store_limit_bytes;
-    if (segment && size_bytes > (limit_bytes == 0 ? segment->get_capacity() : limit_bytes)) {
-      return job_id;
+    while (remote_jobs_.get_value_bytes(job_id) + added_bytes >
+           (limit_bytes == 0 ? segment->get_capacity() : limit_bytes)) {
+      if (!remote_jobs_.evict_values(job_id)) return job_id;
     }
   }
   return std::nullopt;
@@ -297,6 +300,7 @@ void GroupFences::send_values(const VoteKey& key, const Round& round, NodeIndex 
   message.is_from_parent = is_from_parent;
   size_t size_bytes = 0;
   for (const GroupValue* value : values) {
+    if (value->is_node_local) continue;
     size_bytes += value->get_size_bytes();
     if (size_bytes > kMaxBatchBytes && !message.values.empty()) {
       tree_.mesh.send_frame(node, Channel::kBulk, make_frame(message));

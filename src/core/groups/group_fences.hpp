@@ -72,7 +72,7 @@ class GroupFences : private JobObserver {
   void receive_values(const wire::GroupValuesT& message);
   bool have_local_members_passed(Round& round) const;
   TreePosition find_position(const Round& round) const;
-  std::optional<JobId> find_full_job(const Round& round) const;
+  std::optional<JobId> find_full_job(const Round& round);
   void advance_round(const VoteKey& key);
   void send_values(const VoteKey& key, const Round& round, NodeIndex node, bool is_from_parent,
                    const std::vector<const GroupValue*>& values);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "core/base/index_set.hpp"
@@ -29,6 +30,13 @@ inline GroupMembers decode_members(const WireMembers& parts) {
     if (!ranks.empty()) members[part->job_id] |= ranks;
   }
   return members;
+}
+
+inline bool contains_members(const GroupMembers& group, const GroupMembers& members) {
+  return std::ranges::all_of(members, [&](const auto& part) {
+    const auto ranks = group.find(part.first);
+    return ranks != group.end() && ranks->second.contains(part.second);
+  });
 }
 
 // Equal for equal groups, and only for those.

@@ -51,17 +51,23 @@ void RemoteJobs::update_state(JobId job_id, const wire::RemoteJobStateT& state) 
   RemoteJob& remote_job = watcher.jobs.at(state.remote_job_id);
   remote_job.dead_ranks |= IndexSet::from_wire(state.dead_ranks);
   remote_job.ended_ranks |= IndexSet::from_wire(state.ended_ranks);
-  remote_job.is_removed |= state.is_removed;
+  remote_job.unreachable_ranks |= IndexSet::from_wire(state.unreachable_ranks);
+  const bool is_removal = state.is_removed && !std::exchange(remote_job.is_removed, true);
   for (const Observer& observer : observers_) observer(job_id, remote_job);
   if (auto entry = watcher.completions.extract(remote_job.id)) {
     for (const Completion& completion : entry.mapped()) completion(remote_job);
   }
-  if (remote_job.is_removed && !remote_job.keeps_values) watcher.jobs.erase(state.remote_job_id);
+  if (!is_removal) return;
+  if (remote_job.retention == ValueRetention::kDropped) {
+    watcher.jobs.erase(state.remote_job_id);
+  } else if (remote_job.retention == ValueRetention::kEvictable) {
+    watcher.evictable_job_ids.push_back(remote_job.id);
+  }
 }
 
 void RemoteJobs::store_value(JobId job_id, const GroupValue& value) {
   RemoteJob& remote_job = watchers_.at(job_id).jobs.at(value.job_id);
-  remote_job.keeps_values = true;
+  remote_job.retention = ValueRetention::kKept;
   const auto [entry, is_new] = remote_job.values.try_emplace({value.rank, value.key}, value);
   if (!is_new) {
     if (value.version <= entry->second.version) return;
@@ -87,9 +93,17 @@ size_t RemoteJobs::get_value_bytes(JobId job_id) const {
   return size_bytes;
 }
 
-void RemoteJobs::release_values(JobId job_id, JobId remote_job_id) {
+void RemoteJobs::set_retention(JobId job_id, JobId remote_job_id, ValueRetention retention) {
   if (find_job(job_id, remote_job_id) == nullptr) return;
-  watchers_.at(job_id).jobs.at(remote_job_id).keeps_values = false;
+  watchers_.at(job_id).jobs.at(remote_job_id).retention = retention;
+}
+
+bool RemoteJobs::evict_values(JobId job_id) {
+  const auto watcher = watchers_.find(job_id);
+  if (watcher == watchers_.end() || watcher->second.evictable_job_ids.empty()) return false;
+  watcher->second.jobs.erase(watcher->second.evictable_job_ids.front());
+  watcher->second.evictable_job_ids.pop_front();
+  return true;
 }
 
 size_t RemoteJobs::get_record_count() const {

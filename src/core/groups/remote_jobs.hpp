@@ -4,6 +4,8 @@
 // announcements.
 #pragma once
 
+#include <deque>
+
 #include "core/control/control_tree.hpp"
 #include "core/groups/members.hpp"
 #include "core/job/job_table.hpp"
@@ -18,7 +20,11 @@ struct GroupValue {
   std::string key;
   uint32_t version = 0;  // a value replaces only one of a lower version
   Bytes value;
+  bool is_node_local = false;  // only the jobs on the owner's node get it
 };
+
+// What happens to the values of a job once it is removed.
+enum class ValueRetention : uint8_t { kDropped, kEvictable, kKept };
 
 struct RemoteJob {
   // Those of `ranks` that have ended, or that the job never had.
@@ -35,9 +41,10 @@ struct RemoteJob {
   std::optional<wire::JobSpecT> spec;  // none: the job was removed before the request
   JobMap map;
   IndexSet dead_ranks;
-  IndexSet ended_ranks;  // dead or exited
+  IndexSet ended_ranks;        // dead or exited
+  IndexSet unreachable_ranks;  // dead, or exited on a node that is now lost
   bool is_removed = false;
-  bool keeps_values = false;  // even after its removal
+  ValueRetention retention = ValueRetention::kDropped;
   std::map<std::pair<Rank, std::string>, GroupValue> values;
   size_t value_bytes = 0;
 };
@@ -61,14 +68,18 @@ class RemoteJobs : private JobObserver {
   // The most by which store_value would raise get_value_bytes. Each fence repeats earlier values.
   size_t count_added_bytes(JobId job_id, const GroupValue& value) const;
   size_t get_value_bytes(JobId job_id) const;
-  // The values of remote_job_id are dropped with its removal, unless store_value is called again.
-  void release_values(JobId job_id, JobId remote_job_id);
+  // store_value resets it to kKept.
+  void set_retention(JobId job_id, JobId remote_job_id, ValueRetention retention);
+  // Drops the values of the removed job that has had kEvictable for longest. Returns false if there
+  // is no such job.
+  bool evict_values(JobId job_id);
   size_t get_record_count() const;
 
  private:
   struct Watcher {
     std::map<JobId, RemoteJob> jobs;
     std::map<JobId, std::vector<Completion>> completions;
+    std::deque<JobId> evictable_job_ids;  // in the order of their removal
   };
 
   void on_job_removed(const Job& job) override { watchers_.erase(job.id); }

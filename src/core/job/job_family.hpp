@@ -17,6 +17,9 @@ namespace banyan {
 // The initial value in which MPICH and Intel MPI pass the requesting rank's port to the child.
 inline constexpr std::string_view kParentPortKey = "PARENT_ROOT_PORT_NAME";
 
+// The variable in which Open MPI does.
+inline constexpr std::string_view kParentPortVariable = "OMPI_PARENT_PORT";
+
 // Whether the job and its requesting rank connect through their library's own transport. banyan can
 // neither observe nor interrupt that, so the failure of either side ends the other.
 inline bool has_parent_port(const wire::JobSpecT& spec) {

@@ -1,6 +1,9 @@
 #include "core/names/name_table.hpp"
 
+#include "core/base/job_name_format.hpp"
 #include "core/control/record_key.hpp"
+#include "core/groups/members.hpp"
+#include "core/names/open_mpi_port.hpp"
 
 namespace banyan {
 namespace {
@@ -43,6 +46,11 @@ bool is_publisher(const wire::NameCaller& caller, const wire::PublishedNameT& na
 
 bool is_read_once(const wire::PublishedNameT& name) {
   return name.persistence == Persistence::FirstRead || name.persistence == Persistence::Exchange;
+}
+
+// Such a job stays until its children have finished.
+bool have_all_ranks_ended(const Job& job) {
+  return (job.dead_ranks | job.finished_ranks).contains(job.map.get_all_ranks());
 }
 
 // The peer of an answered exchange relies on the value, and would otherwise wait for it.
@@ -103,6 +111,27 @@ bool NameTable::has_rank_ended(JobId job_id, Rank rank) const {
   return job == nullptr || job->dead_ranks.contains(rank) || job->finished_ranks.contains(rank);
 }
 
+// Sets request.peer_job_id if the request names a port's job.
+bool NameTable::has_peer_ended(wire::NameRequestT& request) const {
+  if (request.port_job_id) {
+    const auto& jobs = job_table_.get_jobs();
+    const auto job = std::ranges::find_if(jobs, [&](const auto& entry) {
+      return is_open_mpi_job_id(*request.port_job_id,
+                                format_job_name(entry.first, entry.second.spec.name_secret));
+    });
+    if (job == jobs.end()) return true;
+    request.peer_job_id = job->first;
+  }
+  if (request.peer_job_id != 0) {
+    const Job* job = job_table_.find_job(request.peer_job_id);
+    if (job == nullptr || have_all_ranks_ended(*job)) return true;
+  }
+  return std::ranges::any_of(decode_members(request.peer_ranks), [this](const auto& part) {
+    const Job* job = job_table_.find_job(part.first);
+    return job == nullptr || !((job->dead_ranks | job->finished_ranks) & part.second).empty();
+  });
+}
+
 void NameTable::handle_request(NodeIndex origin, wire::NameRequestT request) {
   if (tree_.mesh.get_view().dead_nodes.contains(origin)) return;
   uint64_t& handled_id = handled_request_ids_[origin];
@@ -115,7 +144,7 @@ void NameTable::handle_request(NodeIndex origin, wire::NameRequestT request) {
       get_request_id_key(origin),
       make_frame(wire::HandledNameRequestT{.node = origin, .request_id = request.request_id}));
   if (!try_request(request)) {
-    if (request.peer_job_id != 0 && has_rank_ended(request.peer_job_id, request.peer_rank)) {
+    if (has_peer_ended(request)) {
       send_response(request, NameStatus::PeerEnded);
     } else if (!make_room(1, get_size_bytes(request))) {
       send_response(request, NameStatus::LimitExceeded);
@@ -217,18 +246,22 @@ bool NameTable::try_lookup(const wire::NameRequestT& request) {
 // Any rank of the publisher's job may remove a name, and any rank at all once that job has ended.
 void NameTable::unpublish_names(const wire::NameRequestT& request) {
   const size_t old_count = names_.size();
+  const auto has_range = [&](const wire::PublishedNameT& name) {
+    return !request.has_range || name.range == request.range;
+  };
   for (const std::string& key : request.keys) {
     for (auto [entry, end] = names_.equal_range(key); entry != end;) {
       const wire::PublishedNameT& name = entry->second;
       const JobId job_id = name.publisher.job_id();
       const bool may_remove =
-          share_range(name.range, request.caller, name.publisher) &&
+          has_range(name) && share_range(name.range, request.caller, name.publisher) &&
           (job_id == request.caller.job_id() || job_table_.find_job(job_id) == nullptr);
       entry = may_remove ? erase_name(entry) : std::next(entry);
     }
   }
   for (auto entry = names_.begin(); request.keys.empty() && entry != names_.end();) {
-    entry = is_publisher(request.caller, entry->second) ? erase_name(entry) : std::next(entry);
+    const bool may_remove = has_range(entry->second) && is_publisher(request.caller, entry->second);
+    entry = may_remove ? erase_name(entry) : std::next(entry);
   }
   const bool is_missing = !request.keys.empty() && names_.size() == old_count;
   send_response(request, is_missing ? NameStatus::NotFound : NameStatus::Ok);
@@ -296,11 +329,17 @@ void NameTable::end_ranks(JobId job_id, const std::optional<IndexSet>& ranks) {
   const auto has_ended = [&](JobId other_job_id, Rank rank) {
     return other_job_id == job_id && (!ranks || ranks->contains(rank));
   };
+  const bool has_job_ended = !ranks || have_all_ranks_ended(*job_table_.find_job(job_id));
+  const auto has_ended_rank = [&](const auto& part) {
+    return part->job_id == job_id &&
+           (!ranks || !(*ranks & IndexSet::from_wire(part->ranks)).empty());
+  };
   for (auto entry = waiters_.begin(); entry != waiters_.end();) {
     const wire::NameRequestT& request = (entry++)->second.request;
     if (has_ended(request.caller.job_id(), request.caller.rank())) {
       take_waiter(request.index);
-    } else if (has_ended(request.peer_job_id, request.peer_rank)) {
+    } else if ((request.peer_job_id == job_id && has_job_ended) ||
+               std::ranges::any_of(request.peer_ranks, has_ended_rank)) {
       send_response(take_waiter(request.index), NameStatus::PeerEnded);
     }
   }

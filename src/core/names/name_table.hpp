@@ -41,6 +41,7 @@ class NameTable : private JobObserver {
   // Without `ranks` the whole job has ended.
   void end_ranks(JobId job_id, const std::optional<IndexSet>& ranks);
   bool has_rank_ended(JobId job_id, Rank rank) const;
+  bool has_peer_ended(wire::NameRequestT& request) const;
 
   // Their requests are ignored from now on, so no id is needed to detect a repetition.
   void forget_dead_nodes();

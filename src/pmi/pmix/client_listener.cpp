@@ -58,7 +58,7 @@ void ClientListener::accept_connections() {
           .on_frame = [this, &client](const Frame& frame) { handle_frame(client, frame); },
           .on_closed =
               [this, &client] {
-                if (client.rank) context_.disconnect_rank(*client.rank);
+                if (client.rank && !client.is_nested) context_.disconnect_rank(*client.rank);
                 close_connection(client);
               }});
 }
@@ -76,8 +76,9 @@ void ClientListener::handle_frame(Client& client, const Frame& frame) {
     }
   } else if (frame.type == kFrameType<FinalizeClient>) {
     const Rank rank = *client.rank;
+    const bool is_nested = client.is_nested;
     close_connection(client);
-    context_.finalize_rank(rank, Protocol::kPmix);
+    if (!is_nested) context_.finalize_rank(rank, Protocol::kPmix);
   } else if (frame.type == kFrameType<GetTopology>) {
     request_topology(client.stream);
   } else if (const auto removal = unpack_header<RemoveAtExitT>(frame)) {
@@ -112,8 +113,8 @@ void ClientListener::admit_client(Client& client, const wire::pmi::ConnectClient
   client.stream->send_frame(description_);
   service_.add_peer(client.stream);
   // The id is 0 for a process outside the daemon's PID namespace.
-  service_.initialize_rank(request.rank,
-                           client.pid == 0 ? std::nullopt : std::optional(client.pid));
+  client.is_nested = !service_.initialize_rank(
+      request.rank, client.pid == 0 ? std::nullopt : std::optional(client.pid));
 }
 
 void ClientListener::request_topology(const Peer& peer) {

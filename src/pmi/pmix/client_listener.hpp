@@ -42,6 +42,7 @@ class ClientListener {
     int socket = -1;  // the stream owns it
     pid_t pid = 0;
     std::optional<Rank> rank;  // once it is admitted
+    bool is_nested = false;    // in the rank's program: PmixService::initialize_rank
   };
   using Descriptor = asio::posix::stream_descriptor;
 

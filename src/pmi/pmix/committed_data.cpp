@@ -19,6 +19,7 @@ void CommittedData::add_commit(const EntryList& commit, bool starts_open_mpi_pro
       }
       return !old_entry || old_entry->get_view() != view;
     };
+    has_only_global_entries_ &= scope == Scope::Global;
     if (scope != Scope::Remote) insert_entry(local_entries_, local_size_);
     if (scope != Scope::Local && insert_entry(remote_entries_, remote_size_)) {
       unstored_keys_.insert(entry->key);
@@ -37,6 +38,18 @@ std::vector<EntryView> CommittedData::list_entries(Scope scope) const {
 Bytes CommittedData::encode_local_entry(const std::string& key) const {
   std::vector<EntryView> views;
   if (has_local_key(key)) views.push_back(local_entries_.at(key)->get_view());
+  return encode_entries(views, version_);
+}
+
+Bytes CommittedData::encode_local_differences() const {
+  if (has_only_global_entries_) return {};
+  std::vector<EntryView> views;
+  for (const auto& [key, entry] : local_entries_) {
+    const auto remote_entry = remote_entries_.find(key);
+    if (remote_entry == remote_entries_.end() || remote_entry->second != entry) {
+      views.push_back(entry->get_view());
+    }
+  }
   return encode_entries(views, version_);
 }
 

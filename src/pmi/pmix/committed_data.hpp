@@ -25,6 +25,8 @@ class CommittedData {
   Bytes encode_data(Scope scope) const { return encode_entries(list_entries(scope), version_); }
   // Only the entry of `key`, if the readers of this node see one.
   Bytes encode_local_entry(const std::string& key) const;
+  // The entries that only the readers of this node see. Empty if all commits were global.
+  Bytes encode_local_differences() const;
   bool has_local_key(const std::string& key) const { return local_entries_.contains(key); }
   // Calls `put_value` with a key and a value if the store lacks a commit (rank_data.hpp).
   void store_changes(const std::function<void(std::string_view, ByteSpan)>& put_value);
@@ -38,6 +40,7 @@ class CommittedData {
   size_t local_size_ = kEncodingOverheadBytes;
   size_t remote_size_ = kEncodingOverheadBytes;
   DataVersion version_;
+  bool has_only_global_entries_ = true;  // in all commits
   std::set<std::string> unstored_keys_;
   std::optional<uint32_t> stored_program_index_;
   uint32_t delta_count_ = 0;

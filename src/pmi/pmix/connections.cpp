@@ -8,50 +8,83 @@ namespace banyan::pmi {
 
 void Connections::add_fence(Rank rank, const GroupMembers& members,
                             wire::pmi::ConnectionChange change) {
+  using enum wire::pmi::ConnectionChange;
   for (const auto& [job_id, ranks] : members) {
     if (job_id != context_.get_job().id) known_ranks_[job_id] |= ranks;
   }
-  if (change == wire::pmi::ConnectionChange::Connect) connections_[members].insert(rank);
-  if (change == wire::pmi::ConnectionChange::Disconnect) disconnect_rank(rank, members);
+  if (change == Connect) {
+    connections_[members].insert(rank);
+  } else if (change == Disconnect ||
+             (change == DisconnectIfConnected && has_been_connected(members))) {
+    disconnect_rank(rank, members);
+  } else {
+    fences_.insert(members);
+    if (change == Construct) groups_[members].insert(rank);
+    if (change == Destruct) groups_[members].extract(rank);
+  }
+}
+
+bool Connections::has_been_connected(const GroupMembers& members) const {
+  return std::ranges::any_of(connections_, [&](const auto& connection) {
+    return contains_members(connection.first, members);
+  });
 }
 
 void Connections::disconnect_rank(Rank rank, const GroupMembers& members) {
   if (const auto connection = connections_.find(members); connection != connections_.end()) {
     connection->second.extract(rank);
-    if (connection->second.empty()) connections_.erase(connection);
   }
-  for (const auto& part : members) {
-    if (std::ranges::none_of(connections_,
-                             [&](const auto& other) { return other.first.contains(part.first); })) {
-      context_.release_values(part.first);
+  std::erase_if(fences_,
+                [&](const GroupMembers& fence) { return contains_members(members, fence); });
+}
+
+ValueRetention Connections::select_retention(JobId job_id) const {
+  const auto is_open = [job_id](const auto& entry) {
+    return entry.first.contains(job_id) && !entry.second.empty();
+  };
+  const auto outlives_connections = [&](const GroupMembers& fence) {
+    return fence.contains(job_id) && std::ranges::none_of(connections_, [&](const auto& entry) {
+             return is_open(entry) && contains_members(entry.first, fence);
+           });
+  };
+  if (std::ranges::any_of(groups_, is_open) || std::ranges::any_of(fences_, outlives_connections)) {
+    return ValueRetention::kKept;
+  }
+  return std::ranges::any_of(connections_, is_open) ? ValueRetention::kEvictable
+                                                    : ValueRetention::kDropped;
+}
+
+void Connections::report_deaths(const RemoteJob& job) {
+  if (context_.continues_after_deaths()) {
+    events_.deliver_deaths(known_ranks_.at(job.id) & job.dead_ranks,
+                           format_job_name(job.id, job.spec->name_secret));
+    return;
+  }
+  for (const auto& [members, local_ranks] : connections_) {
+    if (!members.contains(job.id)) continue;
+    const IndexSet dead_ranks = members.at(job.id) & job.dead_ranks;
+    if (!dead_ranks.empty() &&
+        std::ranges::any_of(local_ranks, [&](Rank rank) { return context_.is_unfinished(rank); })) {
+      context_.abort_job(EXIT_FAILURE, fmt::format("{}, to which this job is connected, died",
+                                                   describe_remote_ranks(job.id, dead_ranks)));
     }
   }
 }
 
 void Connections::handle_job_state(const RemoteJob& job) {
-  const auto known_ranks = known_ranks_.find(job.id);
-  if (known_ranks == known_ranks_.end() || !job.spec) return;
-  if (context_.continues_after_deaths()) {
-    events_.deliver_deaths(known_ranks->second & job.dead_ranks,
-                           format_job_name(job.id, job.spec->name_secret));
-  } else {
-    for (const auto& [members, local_ranks] : connections_) {
-      if (!members.contains(job.id)) continue;
-      const IndexSet dead_ranks = members.at(job.id) & job.dead_ranks;
-      if (!dead_ranks.empty() && std::ranges::any_of(local_ranks, [&](Rank rank) {
-            return context_.is_unfinished(rank);
-          })) {
-        context_.abort_job(EXIT_FAILURE, fmt::format("{}, to which this job is connected, died",
-                                                     describe_remote_ranks(job.id, dead_ranks)));
-      }
-    }
-  }
+  if (!known_ranks_.contains(job.id) || !job.spec) return;
+  report_deaths(job);
   if (!job.is_removed) return;
-  known_ranks_.erase(known_ranks);
-  std::erase_if(connections_, [&](const auto& connection) {
-    return std::ranges::all_of(
-        connection.first, [&](const auto& part) { return !known_ranks_.contains(part.first); });
-  });
+  context_.set_value_retention(job.id, select_retention(job.id));
+  known_ranks_.erase(job.id);
+  const auto is_obsolete = [this](const GroupMembers& members) {
+    return std::ranges::none_of(
+        members, [this](const auto& part) { return known_ranks_.contains(part.first); });
+  };
+  std::erase_if(fences_, is_obsolete);
+  for (RankTable* table : {&connections_, &groups_}) {
+    std::erase_if(*table, [&](const auto& entry) { return is_obsolete(entry.first); });
+  }
 }
 
 }  // namespace banyan::pmi

@@ -1,7 +1,11 @@
-// The ranks of other jobs whose deaths concern this node's ranks of one job.
+// What this node's ranks of one job have to do with the ranks of other jobs.
 //
 // If the job continues after deaths, its programs get an event for each rank with which a local
 // rank has passed a fence. Any other job ends if a rank dies while a local rank is connected to it.
+//
+// Another job's values stay as long as a fence, a group or a connection holds them. A connection
+// ends with its disconnection, and takes the fences among its members along. It also ends with the
+// other job, but a reader may not know that yet, so those values only become evictable.
 #pragma once
 
 #include "pmi/job_context.hpp"
@@ -18,12 +22,20 @@ class Connections {
   void handle_job_state(const RemoteJob& job);
 
  private:
+  // The local ranks that are in each. A connection keeps its entry after its end.
+  using RankTable = std::map<GroupMembers, std::multiset<Rank>>;
+
+  bool has_been_connected(const GroupMembers& members) const;
   void disconnect_rank(Rank rank, const GroupMembers& members);
+  void report_deaths(const RemoteJob& job);
+  ValueRetention select_retention(JobId job_id) const;
 
   JobContext& context_;
   EventRouter& events_;
-  GroupMembers known_ranks_;                                 // of jobs that have not been removed
-  std::map<GroupMembers, std::multiset<Rank>> connections_;  // with their connected local ranks
+  GroupMembers known_ranks_;  // of jobs that have not been removed
+  RankTable connections_;
+  RankTable groups_;
+  std::set<GroupMembers> fences_;  // that no disconnection has followed
 };
 
 }  // namespace banyan::pmi

@@ -11,6 +11,15 @@ bool has_requested_key(const DirectGets::Request& request, const Bytes& data) {
          list.find_entry(request.key) != nullptr;
 }
 
+Bytes encode_node_rank(const Job& job, Rank rank) {
+  const auto node_rank =
+      static_cast<uint16_t>(job.first_node_rank + (job.local_ranks & IndexSet({0, rank})).size());
+  const EntryView entry{.key = kNodeRankKey,
+                        .type = kNodeRankType,
+                        .bytes = {reinterpret_cast<const char*>(&node_rank), sizeof(node_rank)}};
+  return encode_entries({&entry, 1});
+}
+
 }  // namespace
 
 Bytes DirectGets::get_known_data(Rank owner) const {
@@ -100,6 +109,15 @@ void DirectGets::complete_get(const Get& get, const std::optional<Bytes>& data) 
 void DirectGets::handle_request(NodeIndex reader, const wire::pmi::RankDataRequestT& request) {
   const Rank owner = request.owner;
   if (!commits_.contains(owner)) return;
+  if (request.is_for_node_rank) {
+    const wire::pmi::RankDataResponseT response{.job_id = request.reader_job_id,
+                                                .request_id = request.request_id,
+                                                .is_final = true,
+                                                .is_from_other_job = true};
+    context_.send_to_node(reader,
+                          make_frame(response, encode_node_rank(context_.get_job(), owner)));
+    return;
+  }
   requests_[owner].emplace_back(reader, request);
   if (exited_ranks_.contains(owner) || !flush_commits_(owner)) answer_requests(owner);
 }

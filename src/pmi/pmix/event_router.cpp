@@ -1,5 +1,6 @@
 #include "pmi/pmix/event_router.hpp"
 
+#include "pmi/job_name.hpp"
 #include "pmi/pmix/pmix_limits.hpp"
 
 namespace banyan::pmi {
@@ -10,16 +11,29 @@ constexpr std::chrono::seconds kSenderCacheTimeout{120};
 
 }  // namespace
 
-IndexSet EventRouter::Program::get_affected_ranks(int32_t code) const {
+IndexSet EventRouter::Program::select_deaths(const std::string& job_name,
+                                             const IndexSet& dead_ranks) const {
   IndexSet ranks;
-  for (auto [entry, end] = handlers.equal_range(code); entry != end; ++entry) {
-    ranks |= entry->second.affected_ranks;
+  for (auto [entry, end] = handlers.equal_range(kDeathEventCode); entry != end; ++entry) {
+    const Handler& handler = entry->second;
+    if (job_name.empty()) {
+      ranks |= handler.affected_ranks - handler.excluded_sources - IndexSet::from_indexes({rank});
+    } else if (handler.affected_ranks.contains(kForeignRank) &&
+               !handler.excluded_sources.contains(kForeignRank)) {
+      if (handler.affected_remote_ranks.empty()) return dead_ranks;
+      const auto part = handler.affected_remote_ranks.find(parse_job_id(job_name).value_or(0));
+      if (part != handler.affected_remote_ranks.end()) ranks |= part->second;
+    }
   }
-  return ranks;
+  return ranks & dead_ranks;
 }
 
 bool EventRouter::Program::has_handler(const Event& event) const {
-  return !(get_affected_ranks(event.header.code) & event.affected_ranks).empty();
+  const auto [first, end] = handlers.equal_range(event.header.code);
+  return std::any_of(first, end, [&](const auto& entry) {
+    return !entry.second.excluded_sources.contains(event.header.source) &&
+           !(entry.second.affected_ranks & event.affected_ranks).empty();
+  });
 }
 
 // A default handler has no codes, so it gets no event. That of Open MPI would abort.
@@ -29,7 +43,9 @@ void EventRouter::add_handler(const Peer& peer, const wire::pmi::AddEventHandler
       programs_.try_emplace(key, Program{peer, request.program_id, request.rank}).first->second;
   for (const int32_t code : request.codes) {
     program.handlers.emplace(
-        code, Handler{request.handler_id, IndexSet::from_wire(request.affected_ranks)});
+        code, Handler{request.handler_id, IndexSet::from_wire(request.affected_ranks),
+                      decode_members(request.affected_remote_ranks),
+                      IndexSet::from_wire(request.excluded_sources)});
   }
   for (Event& event : cached_events_) {
     const bool has_handler = program.has_handler(event);
@@ -117,13 +133,9 @@ void EventRouter::send_event(const Program& program, Event& event) {
 }
 
 void EventRouter::send_deaths(Program& program) const {
-  IndexSet affected_ranks = program.get_affected_ranks(kDeathEventCode);
-  affected_ranks.erase(program.rank);
   for (const auto& [job_name, dead_ranks] : dead_ranks_) {
-    if (!job_name.empty() && !affected_ranks.contains(kForeignRank)) return;
     IndexSet& received_ranks = program.received_deaths[job_name];
-    const IndexSet ranks =
-        (job_name.empty() ? dead_ranks & affected_ranks : dead_ranks) - received_ranks;
+    const IndexSet ranks = program.select_deaths(job_name, dead_ranks - received_ranks);
     if (ranks.empty()) continue;
     received_ranks |= ranks;
     send_to_peer(program.peer,

@@ -7,6 +7,7 @@
 
 #include "core/base/index_set.hpp"
 #include "core/base/scheduler.hpp"
+#include "core/groups/members.hpp"
 #include "pmi/pmix/pmix_peer.hpp"
 #include "wire/pmi_generated.h"
 
@@ -39,11 +40,14 @@ class EventRouter {
   };
   struct Handler {
     uint64_t id = 0;
+    // The whole filter of AddEventHandler, so that a program gets no event that it would drop.
     IndexSet affected_ranks;
+    GroupMembers affected_remote_ranks;
+    IndexSet excluded_sources;
   };
   struct Program {
-    // The ranks for which it has a handler of `code`.
-    IndexSet get_affected_ranks(int32_t code) const;
+    // Those of `dead_ranks` that one of its handlers accepts.
+    IndexSet select_deaths(const std::string& job_name, const IndexSet& dead_ranks) const;
     bool has_handler(const Event& event) const;
 
     Peer peer;

@@ -182,16 +182,18 @@ void PmixServer::add_message_handlers() {
   });
   dispatcher_.add_handler<RankInitializedT>([this](const auto& message) {
     connected_ranks_.insert(message.rank);
-    service_.initialize_rank(
-        message.rank,
-        os::find_socket_owner(context_.list_rank_processes(message.rank), message.socket_inode));
+    const auto pid =
+        os::find_socket_owner(context_.list_rank_processes(message.rank), message.socket_inode);
+    if (!service_.initialize_rank(message.rank, pid)) nested_sockets_.insert(message.socket_inode);
   });
   dispatcher_.add_handler<RankFinalizedT>([this](const auto& message) {
+    if (nested_sockets_.contains(message.socket_inode)) return;
     context_.finalize_rank(message.rank, Protocol::kPmix);
     finish_flush(message.rank);
   });
-  dispatcher_.add_handler<RankDisconnectedT>(
-      [this](const auto& message) { context_.disconnect_rank(message.rank); });
+  dispatcher_.add_handler<RankDisconnectedT>([this](const auto& message) {
+    if (!nested_sockets_.contains(message.socket_inode)) context_.disconnect_rank(message.rank);
+  });
   dispatcher_.add_handler<RequestsFlushedT>(
       [this](const auto& message) { finish_flush(message.rank); });
   dispatcher_.add_handler<CommitsFlushedT>(

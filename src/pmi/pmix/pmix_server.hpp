@@ -76,6 +76,7 @@ class PmixServer {
   os::FileDescriptor helper_stderr_;
   Dispatcher<> dispatcher_;
   IndexSet connected_ranks_;
+  std::set<uint64_t> nested_sockets_;  // inodes, of programs for which initialize_rank was false
   std::map<Rank, std::function<void()>> flush_callbacks_;
   Timer resume_timer_;
   bool has_helper_started_ = false;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "os/process/descendants.hpp"
 #include "pmi/job_description.hpp"
 #include "pmi/pmix/open_mpi_parameters.hpp"
 #include "rank_abi/store_layout.hpp"
@@ -20,6 +21,10 @@ void complete_request(const Peer& peer, uint64_t request_id, RequestCompletedT r
                       Bytes payload = {}) {
   response.request_id = request_id;
   send_to_peer(peer, make_frame(response, std::move(payload)));
+}
+
+void send_ended_ranks(const Peer& peer, const RemoteJob& job) {
+  send_to_peer(peer, make_frame(wire::pmi::RanksEndedT{.ranks = job.ended_ranks.to_wire()}));
 }
 
 }  // namespace
@@ -61,6 +66,14 @@ void PmixService::add_request_handlers() {
     complete_request(peer, request.request_id, {.has_succeeded = true},
                      Bytes::move_from(path.value_or("")));
   });
+  dispatcher_.add_handler<StartTimerT>([this](const Peer& peer, const auto& request) {
+    const auto timer = client_timers_.emplace(client_timers_.end(), context_.get_scheduler());
+    timer->start(std::chrono::seconds(request.timeout_s),
+                 [this, peer, timer, id = request.request_id] {
+                   complete_request(peer, id, {.has_timed_out = true});
+                   client_timers_.erase(timer);
+                 });
+  });
   dispatcher_.add_handler<WriteLogT>([this](const Peer& peer, const auto& request) {
     complete_request(peer, request.request_id, {.has_succeeded = write_log(request)});
   });
@@ -89,10 +102,20 @@ void PmixService::add_tree_request_handlers() {
   using namespace wire::pmi;
   dispatcher_.add_handler<DescribeJobT>([this](const Peer& peer, const auto& request) {
     context_.watch_job(request.job_id, [this, peer, id = request.request_id](const RemoteJob& job) {
-      const NodeIndex node = context_.get_node_index();
-      complete_request(
-          peer, id, {},
-          job.spec ? encode_frame(make_frame(describe_job(*job.spec, job.map, node))) : Bytes());
+      Bytes payload;
+      if (job.spec) {
+        JobDescriptionT description = describe_job(*job.spec, job.map, context_.get_node_index());
+        description.may_share_nodes = true;  // a new root does not know
+        payload = encode_frame(make_frame(description));
+      }
+      complete_request(peer, id, {}, std::move(payload));
+    });
+  });
+  dispatcher_.add_handler<WatchRanksT>([this](const Peer& peer, const auto&) {
+    context_.watch_job(context_.get_job().id, [this, peer](const RemoteJob& job) {
+      std::erase_if(rank_watchers_, [](const Peer& other) { return other.expired(); });
+      rank_watchers_.push_back(peer);
+      send_ended_ranks(peer, job);
     });
   });
   dispatcher_.add_handler<GetRemoteDataT>([this](const Peer& peer, const auto& request) {
@@ -117,15 +140,19 @@ void PmixService::add_tree_request_handlers() {
   });
   dispatcher_.add_handler<AccessNamesT>([this](const Peer& peer, const auto& request) {
     if (!commits_.contains(request.rank)) return;
-    spawner_.access_names(request.rank, *request.request,
-                          [peer, id = request.request_id](const wire::NameResponseT& names) {
-                            complete_request(peer, id, {}, encode_frame(make_frame(names)));
-                          });
+    handshakes_.access_names(request.rank, *request.request,
+                             [peer, id = request.request_id](const wire::NameResponseT& names) {
+                               complete_request(peer, id, {}, encode_frame(make_frame(names)));
+                             });
   });
 }
 
 void PmixService::handle_job_state(const RemoteJob& job) {
+  handshakes_.handle_job_state(job);
   remote_gets_.handle_job_state(job);
+  if (job.id == context_.get_job().id) {
+    for (const Peer& peer : rank_watchers_) send_ended_ranks(peer, job);
+  }
   connections_.handle_job_state(job);
 }
 
@@ -155,18 +182,29 @@ void PmixService::add_peer(const Peer& peer) {
   }
 }
 
-void PmixService::initialize_rank(Rank rank, std::optional<pid_t> program_pid) {
+bool PmixService::initialize_rank(Rank rank, std::optional<pid_t> program_pid) {
+  const pid_t previous_pid = program_pids_[rank];
+  if (program_pid && previous_pid != 0 && previous_pid != *program_pid &&
+      context_.has_session(rank, Protocol::kPmix) &&
+      std::ranges::count(os::list_process_tree(previous_pid), *program_pid) != 0) {
+    return false;
+  }
+  program_pids_[rank] = program_pid.value_or(0);
   if (program_pid) context_.set_program_pid(rank, *program_pid);
   may_first_fence_fail_[rank] = context_.continues_after_deaths() &&
                                 !has_fence_in_mpi_init(context_.get_job().spec, program_pid);
   context_.initialize_rank(rank, Protocol::kPmix);
+  return true;
 }
 
 // Otherwise the job ends, and a rank that got an error first could be reported as the cause.
 void PmixService::handle_deaths(const IndexSet& ranks) {
   if (!context_.continues_after_deaths() || ranks.empty()) return;
+  const Job& job = context_.get_job();
+  const bool has_survivors = !job.dead_ranks.contains(job.map.get_all_ranks());
+  if (has_survivors && handshakes_.end_unconnected_child()) return;
   direct_gets_.handle_deaths(ranks);
-  events_.deliver_deaths(ranks - context_.get_job().finished_lost_ranks);
+  events_.deliver_deaths(ranks - job.finished_lost_ranks);
 }
 
 void PmixService::deliver_event(const Peer& sender, const wire::pmi::RankEventT& event,
@@ -214,6 +252,10 @@ std::vector<GroupValue> PmixService::list_group_values(Rank rank, uint64_t conte
   if (const uint32_t commit_index = data.get_version().commit_index; commit_index != 0) {
     values.push_back(
         {job_id, rank, std::string(kRankDataKey), commit_index, data.encode_data(Scope::Remote)});
+    if (Bytes local_data = data.encode_local_differences(); !local_data.empty()) {
+      values.push_back({job_id, rank, std::string(kLocalDataKey), commit_index,
+                        std::move(local_data), /*is_node_local=*/true});
+    }
   }
   if (!group_info.empty()) {
     values.push_back({job_id, rank, make_group_data_key(context_id), /*version=*/0,
@@ -243,8 +285,10 @@ void PmixService::enter_fence(const Peer& peer, const wire::pmi::EnterFenceT& re
     timer.start(std::chrono::seconds(request.timeout_s),
                 [peer, id] { complete_request(peer, id, {.has_timed_out = true}); });
   }
-  const auto complete_fence = [this, peer, id, index, context_id](bool has_succeeded) {
+  const auto complete_fence = [this, peer, id, index, context_id,
+                               is_open_mpi = request.is_open_mpi](bool has_succeeded) {
     fence_timers_.erase(index);
+    if (!has_succeeded && is_open_mpi && handshakes_.end_unconnected_child()) return;
     has_completed_fence_ = true;
     complete_request(peer, id, {.has_succeeded = has_succeeded, .context_id = context_id});
     ownerless_gets_.handle_completed_fence();
@@ -266,6 +310,9 @@ void PmixService::enter_fence(const Peer& peer, const wire::pmi::EnterFenceT& re
       [this, rank, members, change = request.connection_change,
        complete_fence](bool has_succeeded) {
         if (has_succeeded) connections_.add_fence(rank, members, change);
+        if (has_succeeded && change == wire::pmi::ConnectionChange::Connect) {
+          handshakes_.add_connection(rank, members);
+        }
         complete_fence(has_succeeded);
       },
       options);

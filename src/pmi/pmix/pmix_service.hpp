@@ -22,7 +22,9 @@ class PmixService {
 
   // Call it once `peer` can receive frames.
   void add_peer(const Peer& peer);
-  void initialize_rank(Rank rank, std::optional<pid_t> program_pid);
+  // Returns false for a descendant of the rank's running PMIx program. That stays the rank's
+  // program, so the caller must not report the descendant's finalization or disconnection.
+  bool initialize_rank(Rank rank, std::optional<pid_t> program_pid);
   // Returns false if `frame` is no request.
   bool handle_request(const Peer& peer, const Frame& frame) {
     return dispatcher_.dispatch_frame(peer, frame);
@@ -56,6 +58,8 @@ class PmixService {
   JobContext& context_;
   Dispatcher<const Peer&> dispatcher_;
   std::vector<Peer> peers_;
+  std::vector<Peer> rank_watchers_;  // as in WatchRanks
+  std::list<Timer> client_timers_;   // as in StartTimer
   CommitTable commits_;
   ContactFile contact_file_;
   DirectGets direct_gets_;
@@ -63,10 +67,12 @@ class PmixService {
   EventRouter events_;
   RemoteGets remote_gets_{context_};
   Connections connections_{context_, events_};
-  PmixSpawner spawner_{context_};
+  OpenMpiHandshakes handshakes_{context_};
+  PmixSpawner spawner_{context_, handshakes_};
   std::map<uint64_t, Timer> fence_timers_;  // by the fence's index
   uint64_t fence_count_ = 0;
   bool has_completed_fence_ = false;
+  std::map<Rank, pid_t> program_pids_;         // of the latest program; 0: unknown
   std::map<Rank, bool> may_first_fence_fail_;  // Open MPI's first fence follows MPI_Init
   std::map<uint64_t, std::map<Rank, uint64_t>> construction_counts_;  // by a hash of the group
   std::map<std::string, IndexSet> invited_groups_;                    // members, by name

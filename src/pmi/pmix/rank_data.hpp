@@ -26,6 +26,10 @@ namespace banyan::pmi {
 inline constexpr Rank kAnyOwner = UINT32_MAX;
 // The NUL keeps it apart from every key of banyan_put.
 inline constexpr std::string_view kRankDataKey("pmix\0", 5);
+// In a fence across jobs, of the entries that only the readers on the owner's node see.
+inline constexpr std::string_view kLocalDataKey("pmix\0local", 10);
+inline constexpr const char* kNodeRankKey = "pmix.nrank";  // PMIX_NODE_RANK
+inline constexpr uint16_t kNodeRankType = 13;              // PMIX_UINT16
 
 std::string make_delta_key(uint32_t generation, uint32_t delta_index);
 // The store's key for the entries that a member has contributed to a group.

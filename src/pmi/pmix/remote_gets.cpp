@@ -8,12 +8,17 @@ namespace {
 // A node keeps the data of its exited ranks until all ranks of the job have ended.
 bool has_owner_node(const RemoteJob& job, Rank owner) {
   const IndexSet all_ranks = job.map.get_all_ranks();
-  return all_ranks.contains(owner) && !job.dead_ranks.contains(owner) &&
+  return all_ranks.contains(owner) && !job.unreachable_ranks.contains(owner) &&
          job.get_lost_ranks(all_ranks) != all_ranks;
 }
 
 Bytes find_fenced_data(const RemoteJob& job, Rank owner) {
-  return job.find_value(owner, std::string(kRankDataKey));
+  Bytes data = job.find_value(owner, std::string(kRankDataKey));
+  const Bytes local_data = job.find_value(owner, std::string(kLocalDataKey));
+  if (local_data.empty()) return data;
+  EntryList list(std::move(data));
+  list.append_list(local_data.get_span());
+  return encode_entries(list.get_entries(), list.get_version());
 }
 
 }  // namespace
@@ -35,10 +40,11 @@ void RemoteGets::read_job(const RemoteJob& job, const wire::pmi::GetRemoteDataT&
     }
   }
   const Bytes data = find_fenced_data(job, request.owner);
-  // Only the owner's node has the keys of the local scope.
-  const bool is_final = EntryList(data).find_entry(request.key) != nullptr ||
-                        (request.is_immediate && has_owner_node(job, request.owner) &&
-                         job.map.get_node(request.owner) != context_.get_node_index());
+  // Only the owner's node has its node rank and its later keys of the local scope.
+  const bool is_final =
+      EntryList(data).find_entry(request.key) != nullptr ||
+      (request.is_immediate && request.key != kNodeRankKey && has_owner_node(job, request.owner) &&
+       job.map.get_node(request.owner) != context_.get_node_index());
   if (!has_owner_node(job, request.owner) || (is_final && !request.needs_latest_data)) {
     completion({.data = data});
     return;
@@ -61,7 +67,8 @@ void RemoteGets::send_request(uint64_t id) {
                                             .job_id = get.request.job_id,
                                             .request_id = id,
                                             .owner = get.request.owner,
-                                            .reader_job_id = context_.get_job().id}));
+                                            .reader_job_id = context_.get_job().id,
+                                            .is_for_node_rank = get.request.key == kNodeRankKey}));
 }
 
 void RemoteGets::handle_response(const wire::pmi::RankDataResponseT& response, const Bytes& data) {

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Open MPI's MPI_Comm_connect waits for an ended server whose port it has from MPI_Lookup_name, if the
 # client has looked up a second name, or has connected to that server before.
 # CONTROL=1 has one lookup and no earlier connection.

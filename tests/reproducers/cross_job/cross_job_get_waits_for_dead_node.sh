@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A PMIx_Get of another job's rank never returns if that rank had exited normally and its node is then lost.
 # CONTROL=1 loses no node.
 . "$(dirname "$0")/../support/cross_job.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A parent connects to 40 children in turn. Each has 256 KiB of values and then crashes. With a limit of 4 MiB, all rounds
 # must succeed. CONTROL=1 lets each child disconnect instead.
 . "$(dirname "$0")/../support/namespaces.sh"

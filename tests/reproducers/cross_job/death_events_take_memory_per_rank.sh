@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A node with 1,000 ranks is lost. The peak memory of a PMIx survivor with a death handler must not grow with their number.
 # CONTROL=1 gives that node 10 ranks.
 . "$(dirname "$0")/../support/namespaces.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With --on-failure tolerate, a child's rank 0 dies in MPI_Init between the child's fence and its connection. Its other
 # rank then waits for ever, and so does the job. CONTROL=1 lets rank 0 die before that fence.
 . "$(dirname "$0")/../support/cross_job.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # If a looked-up server has died, only the root of Open MPI's MPI_Comm_connect gets the error. With MPI_ERRORS_RETURN,
 # mpi4py's default, the job then hangs. CONTROL=1 has a client of one rank.
 . "$(dirname "$0")/../support/cross_job.sh"

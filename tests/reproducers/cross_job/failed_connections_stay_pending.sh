@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A failed fence across jobs leaves its entry in the caller's job if another member has failed without entering.
 # After 1,024 such calls, all of which have returned, the job is ended. CONTROL=1 lets both ranks enter.
 . "$(dirname "$0")/../support/cross_job.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With banyan's PMIx client, a death handler for one connected job consumes the deaths of all others, so a
 # later handler for one of those never gets its event. CONTROL=1 omits the first handler.
 . "$(dirname "$0")/../support/cross_job.sh"

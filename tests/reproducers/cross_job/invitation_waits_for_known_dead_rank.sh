@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With banyan's PMIx client, PMIx_Group_invite never returns if an invitee has died and the program's own
 # handler has already had that death. PMIX_TIMEOUT is ignored. CONTROL=1 has no death handler.
 . "$(dirname "$0")/../support/cross_job.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A value of the scope PMIX_LOCAL is unreadable for a participant of a successful fence across jobs on the same node,
 # once its owner's job has ended. CONTROL=1 puts it with PMIX_GLOBAL.
 . "$(dirname "$0")/../support/cross_job.sh"

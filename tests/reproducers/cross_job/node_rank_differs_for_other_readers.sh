@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # PMIX_NODE_RANK of a rank that shares its node with another job is wrong for every reader but that node's own job.
 # CONTROL=1 gives each job its own node.
 . "$(dirname "$0")/../support/cross_job.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # In a program that has called Open MPI's MPI_Init, a PMIx_Fence across jobs counts as a disconnection, so its
 # values are freed when the other job ends. CONTROL=1 omits MPI_Init.
 . "$(dirname "$0")/../support/cross_job.sh"

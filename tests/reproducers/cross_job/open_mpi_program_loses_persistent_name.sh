@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # In a program that has called Open MPI's MPI_Init, PMIx_Publish ignores PMIX_PERSIST_SESSION, and a
 # PMIX_PERSIST_FIRST_READ name ends unread with its rank. CONTROL=1 omits MPI_Init.
 . "$(dirname "$0")/../support/cross_job.sh"

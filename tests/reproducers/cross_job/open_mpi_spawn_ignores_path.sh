@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With Open MPI, the info key "path" of MPI_Comm_spawn has no effect, so another program of that name runs.
 # It also passes once the documentation's row for that key names the exception. CONTROL=1 uses MPICH 5.
 . "$(dirname "$0")/../support/cross_job.sh"

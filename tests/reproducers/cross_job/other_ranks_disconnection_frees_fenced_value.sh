@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # One pair of ranks passes a fence across two jobs. Another pair connects and disconnects. That frees the first
 # pair's values at the other job's end, if the readers share a node. CONTROL=1 gives each rank its own node.
 . "$(dirname "$0")/../support/cross_job.sh"

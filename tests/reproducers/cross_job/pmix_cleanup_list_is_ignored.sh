@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # PMIX_REGISTER_CLEANUP is a comma-delimited list of files. After a successful call and the job's
 # end, all of them must be gone. CONTROL=1 registers one file per call.
 . "$(dirname "$0")/../support/two_users.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # After an MPI rank has run a short PMIx program, its exit without MPI_Finalize counts as a success, and the other
 # ranks wait for ever. CONTROL=1 runs a program without PMIx.
 . "$(dirname "$0")/../support/cross_job.sh"

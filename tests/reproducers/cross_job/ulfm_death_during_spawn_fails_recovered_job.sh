@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With --with-ft ulfm, a parent's rank that dies while a child starts fails the job, although the survivors
 # spawn again and finish. CONTROL=1 lets that rank die before the spawn.
 . "$(dirname "$0")/../support/cross_job.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With --with-ft ulfm, a child's rank that dies while it connects to its parent fails the job, although the survivors
 # spawn again and finish. CONTROL=1 lets that rank die before its MPI_Init.
 . "$(dirname "$0")/../support/cross_job.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # PMIx_Unpublish with PMIX_RANGE_NAMESPACE also removes the name with that key in the range of the tree.
 # CONTROL=1 omits the call.
 . "$(dirname "$0")/../support/cross_job.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # An Open MPI client connects to the port of a server that has ended. It must not still wait after 10 s.
 . "$(dirname "$0")/../support/mpi.sh"
 mpicc.openmpi -w -x c - -o port <<'END' || exit 2

@@ -1,6 +1,5 @@
 // Fences, connections and groups.
 #include "pmi/pmix/client/library.hpp"
-#include "pmi/pmix/pmix_limits.hpp"
 
 namespace banyan::pmi {
 namespace {
@@ -72,43 +71,79 @@ pmix_status_t notify_group(Session& session, pmix_status_t code, std::string gro
                                              encode_info(info).value_or(Bytes()));
 }
 
-// The group has the caller and the ranks that accept. It forms once all have answered or died.
-Operation make_invitation(Session& session, const char* group_name, ProcessSpan processes) {
-  struct Invitation {
-    IndexSet pending_ranks;
-    IndexSet members;
-    size_t observer_id = 0;
-  };
-  return [&session, name = std::string(group_name), processes](Lock&, const Completion& complete) {
+// The group has the caller and the ranks that accept. It forms once all have answered or ended.
+class Invitation : public std::enable_shared_from_this<Invitation> {
+ public:
+  Invitation(Session& session, std::string name, const IndexSet& ranks, Completion completion)
+      : session_(session),
+        name_(std::move(name)),
+        members_(IndexSet::from_indexes({session.get_rank()})),
+        pending_ranks_(ranks - members_),
+        completion_(std::move(completion)) {}
+
+  // A timeout_s of 0 is no limit.
+  void send_invitations(uint32_t timeout_s) {
+    const std::array codes{PMIX_GROUP_INVITE_ACCEPTED, PMIX_GROUP_INVITE_DECLINED};
+    observer_id_ = session_.get_handlers().add_observer(
+        codes, [self = shared_from_this()](const EventHandlers::Event* answer) {
+          if (answer != nullptr) self->add_answer(*answer);
+          self->form_group_if_answered();
+        });
+    notify_group(session_, PMIX_GROUP_INVITED, name_, pending_ranks_);
+    if (timeout_s != 0) {
+      session_.get_service().send_request(
+          wire::pmi::StartTimerT{.timeout_s = timeout_s}, {},
+          [handle = weak_from_this()](const ServiceClient::Response* response, const Bytes&) {
+            const auto self = handle.lock();
+            if (!self) return;
+            self->complete_call({response == nullptr ? PMIX_ERR_UNREACH : PMIX_ERR_TIMEOUT});
+          });
+    }
+    form_group_if_answered();
+  }
+
+ private:
+  void add_answer(const EventHandlers::Event& answer) {
+    // The answer of libpmix's client does not name the group.
+    const EntryView* group = answer.info.find_entry(PMIX_GROUP_ID);
+    const Rank rank = answer.header.source;
+    if (!pending_ranks_.contains(rank) || (group != nullptr && group->bytes != name_ + '\0')) {
+      return;
+    }
+    pending_ranks_.erase(rank);
+    if (answer.header.code == PMIX_GROUP_INVITE_ACCEPTED) members_.insert(rank);
+  }
+
+  void form_group_if_answered() {
+    if (!completion_ || !session_.get_handlers().get_ended_ranks().contains(pending_ranks_)) return;
+    complete_call({notify_group(session_, PMIX_GROUP_CONSTRUCT_COMPLETE, name_, members_),
+                   std::nullopt, name_ranks(session_, members_)});
+  }
+
+  void complete_call(Outcome outcome) {
+    if (!completion_) return;
+    session_.get_handlers().remove_handler(observer_id_);
+    std::exchange(completion_, nullptr)(std::move(outcome));
+  }
+
+  Session& session_;
+  std::string name_;
+  IndexSet members_;
+  IndexSet pending_ranks_;
+  Completion completion_;  // null after its call
+  size_t observer_id_ = 0;
+};
+
+Operation make_invitation(Session& session, const char* group_name, ProcessSpan processes,
+                          InfoSpan directives) {
+  return [=, &session](Lock&, const Completion& complete) {
     const auto ranks = session.get_service().convert_to_ranks(*session.get_program(), processes);
     if (!ranks || ranks->empty()) {
       complete({PMIX_ERR_BAD_PARAM});
       return;
     }
-    const IndexSet self = IndexSet::from_indexes({session.get_rank()});
-    const auto invitation = std::make_shared<Invitation>(Invitation{*ranks - self, self});
-    const auto complete_if_answered = [&session, name, invitation, complete] {
-      if (!invitation->pending_ranks.empty()) return;
-      session.get_handlers().remove_handler(invitation->observer_id);
-      complete({notify_group(session, PMIX_GROUP_CONSTRUCT_COMPLETE, name, invitation->members),
-                std::nullopt, name_ranks(session, invitation->members)});
-    };
-    const std::array codes{PMIX_GROUP_INVITE_ACCEPTED, PMIX_GROUP_INVITE_DECLINED, kDeathEventCode};
-    invitation->observer_id = session.get_handlers().add_observer(
-        codes, [name, invitation, complete_if_answered](const EventHandlers::Event& event) {
-          // The answer of libpmix's client does not name the group.
-          const EntryView* group = event.info.find_entry(PMIX_GROUP_ID);
-          const Rank rank = event.header.source;
-          if (!invitation->pending_ranks.contains(rank) ||
-              (group != nullptr && group->bytes != name + '\0')) {
-            return;
-          }
-          invitation->pending_ranks.erase(rank);
-          if (event.header.code == PMIX_GROUP_INVITE_ACCEPTED) invitation->members.insert(rank);
-          complete_if_answered();
-        });
-    notify_group(session, PMIX_GROUP_INVITED, name, invitation->pending_ranks);
-    complete_if_answered();
+    std::make_shared<Invitation>(session, group_name, *ranks, complete)
+        ->send_invitations(find_number(directives, PMIX_TIMEOUT).value_or(0));
   };
 }
 
@@ -261,8 +296,10 @@ pmix_status_t PMIx_Group_invite(const char* name, const pmix_proc_t* processes, 
   BANYAN_FIND_SESSION_OR_FORWARD(PMIx_Group_invite, name, processes, count, info, info_count,
                                  results, result_count);
   if (name == nullptr) return PMIX_ERR_BAD_PARAM;
-  return run_call(*session, make_invitation(*session, name, make_span(processes, count)), results,
-                  result_count);
+  return run_call(
+      *session,
+      make_invitation(*session, name, make_span(processes, count), make_span(info, info_count)),
+      results, result_count);
 }
 
 pmix_status_t PMIx_Group_invite_nb(const char* name, const pmix_proc_t* processes, size_t count,
@@ -271,8 +308,10 @@ pmix_status_t PMIx_Group_invite_nb(const char* name, const pmix_proc_t* processe
   BANYAN_FIND_SESSION_OR_FORWARD(PMIx_Group_invite_nb, name, processes, count, info, info_count,
                                  callback, argument);
   if (name == nullptr) return PMIX_ERR_BAD_PARAM;
-  return start_call(*session, make_invitation(*session, name, make_span(processes, count)),
-                    callback, argument);
+  return start_call(
+      *session,
+      make_invitation(*session, name, make_span(processes, count), make_span(info, info_count)),
+      callback, argument);
 }
 
 pmix_status_t PMIx_Group_join(const char* name, const pmix_proc_t* leader, pmix_group_opt_t option,

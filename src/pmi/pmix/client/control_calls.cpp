@@ -29,21 +29,27 @@ pmix_status_t register_removals(Session& session, InfoSpan directives) {
       has_flag(directives, PMIX_CLEANUP_LEAVE_TOPDIR)) {
     return PMIX_ERR_NOT_SUPPORTED;
   }
-  pmix_status_t status = PMIX_ERR_NOT_SUPPORTED;
-  const Lock lock = session.acquire_lock();
+  std::vector<wire::pmi::RemoveAtExitT> requests;
   for (const pmix_info_t& directive : directives) {
-    const char* directory = find_string({&directive, 1}, PMIX_REGISTER_CLEANUP_DIR);
-    const char* path =
-        directory != nullptr ? directory : find_string({&directive, 1}, PMIX_REGISTER_CLEANUP);
-    if (path == nullptr) continue;
-    if (*path != '/') return PMIX_ERR_BAD_PARAM;  // the daemon has another working directory
-    session.get_service().send_frame(make_frame(wire::pmi::RemoveAtExitT{
-        .path = path,
-        .is_recursive = directory != nullptr && has_flag(directives, PMIX_CLEANUP_RECURSIVE) &&
-                        !has_flag(directives, PMIX_CLEANUP_EMPTY)}));
-    status = PMIX_SUCCESS;
+    const char* directories = find_string({&directive, 1}, PMIX_REGISTER_CLEANUP_DIR);
+    const char* paths =
+        directories != nullptr ? directories : find_string({&directive, 1}, PMIX_REGISTER_CLEANUP);
+    if (paths == nullptr) continue;
+    const bool is_recursive = directories != nullptr &&
+                              has_flag(directives, PMIX_CLEANUP_RECURSIVE) &&
+                              !has_flag(directives, PMIX_CLEANUP_EMPTY);
+    std::string_view rest = paths;
+    do {
+      const std::string_view path = rest.substr(0, rest.find(','));
+      // The daemon has another working directory.
+      if (!path.starts_with('/')) return PMIX_ERR_BAD_PARAM;
+      requests.push_back({.path = std::string(path), .is_recursive = is_recursive});
+      rest.remove_prefix(std::min(path.size() + 1, rest.size()));
+    } while (!rest.empty());
   }
-  return status;
+  const Lock lock = session.acquire_lock();
+  for (const auto& request : requests) session.get_service().send_frame(make_frame(request));
+  return requests.empty() ? PMIX_ERR_NOT_SUPPORTED : PMIX_SUCCESS;
 }
 
 // libpmix answers the queries about itself without a server.

@@ -78,8 +78,9 @@ void start_shared_get(Session& session, ServiceClient::Get get,
   }
   const bool has_owner = get.owner < session.get_rank_count();
   // Open MPI asks every rank for optional reserved keys, which must not fetch all their data.
-  const bool is_probe = is_reserved_key(get.key) && !get.context_id &&
-                        (!has_owner || (is_optional && service.needs_fetch(get.owner)));
+  const bool is_probe =
+      is_reserved_key(get.key) && !get.context_id &&
+      (!has_owner || (is_optional && get.key != PMIX_NODE_RANK && service.needs_fetch(get.owner)));
   if (is_probe || (!has_owner && (get.owner != kAnyOwner || get.key.empty()))) {
     complete({});
     return;

@@ -1,9 +1,32 @@
 #include "pmi/pmix/client/event_handlers.hpp"
 
+#include "pmi/job_name.hpp"
 #include "pmi/pmix/client/session.hpp"
 #include "pmi/pmix/pmix_limits.hpp"
 
 namespace banyan::pmi {
+namespace {
+
+// A name that is neither a job's nor a group's gives the job id 0.
+GroupMembers list_remote_ranks(const Program& program, ProcessSpan processes) {
+  GroupMembers members;
+  for (const pmix_proc_t& name : processes) {
+    const pmix_proc_t process = ServiceClient::translate_name(program, name);
+    const auto group = program.cross_job_groups.find(process.nspace);
+    if (process.rank == PMIX_RANK_WILDCARD && group != program.cross_job_groups.end()) {
+      for (const auto& [job_name, ranks] : group->second) {
+        members[parse_job_id(job_name).value_or(0)] |= ranks;
+      }
+      continue;
+    }
+    members[parse_job_id(process.nspace).value_or(0)] |=
+        process.rank < PMIX_RANK_VALID ? IndexSet::from_indexes({process.rank})
+                                       : IndexSet({0, PMIX_RANK_VALID});
+  }
+  return members;
+}
+
+}  // namespace
 
 // The handlers of one event. It lives until the last one has called back, possibly much later.
 struct EventHandlers::Chain {
@@ -19,16 +42,17 @@ struct EventHandlers::Chain {
 
 bool EventHandlers::Handler::accepts_event(const Event& event) const {
   const wire::pmi::RankEventT& header = event.header;
-  const auto names_source = [&](const pmix_proc_t& process) {
-    return std::string_view(process.nspace) == event.remote_source->nspace &&
-           (process.rank == PMIX_RANK_WILDCARD || process.rank == event.remote_source->rank);
+  const auto names_source = [&] {
+    const auto ranks =
+        affected_remote_ranks.find(parse_job_id(event.remote_source->nspace).value_or(0));
+    return ranks != affected_remote_ranks.end() &&
+           ranks->second.contains(event.remote_source->rank);
   };
   return (codes.empty() ? header.is_for_default_handlers
                         : std::ranges::count(codes, header.code) != 0) &&
          (!sources || sources->contains(header.source)) &&
          !(affected_ranks & IndexSet::from_wire(header.affected_ranks)).empty() &&
-         (!event.remote_source || affected_processes.empty() ||
-          std::ranges::any_of(affected_processes, names_source));
+         (!event.remote_source || affected_remote_ranks.empty() || names_source());
 }
 
 EventHandlers::Handler* EventHandlers::find_handler(size_t handler_id) {
@@ -60,8 +84,7 @@ void EventHandlers::add_handler(std::span<const pmix_status_t> codes, InfoSpan d
                   .affected_ranks = service.find_affected_ranks(program, directives),
                   .function = function};
   if (handler.affected_ranks.contains(kForeignRank)) {
-    std::ranges::copy(find_affected_processes(directives),
-                      std::back_inserter(handler.affected_processes));
+    handler.affected_remote_ranks = list_remote_ranks(program, find_affected_processes(directives));
   }
   if (codes.size() != 1) {
     handler.category = codes.empty() ? Category::kDefault : Category::kSeveralCodes;
@@ -85,8 +108,16 @@ void EventHandlers::add_handler(std::span<const pmix_status_t> codes, InfoSpan d
     handler.sources = IndexSet::from_indexes({program.rank});
   }
   const Handler& added = *handlers_.insert(find_position(directives), std::move(handler));
+  wire::pmi::AddEventHandlerT request;
+  request.handler_id = added.id;
+  request.codes = added.codes;
+  request.affected_ranks = added.affected_ranks.to_wire();
+  request.affected_remote_ranks = encode_members(added.affected_remote_ranks);
+  if (added.sources) {
+    request.excluded_sources = (IndexSet({0, kForeignRank + 1}) - *added.sources).to_wire();
+  }
   service.add_event_handler(
-      program, added.id, added.codes, added.affected_ranks,
+      program, std::move(request),
       [this, id = added.id, completion = std::move(completion)](pmix_status_t status) {
         if (Handler* handler = find_handler(id)) handler->is_acknowledged = true;
         completion(status, id);
@@ -104,6 +135,9 @@ size_t EventHandlers::add_observer(std::span<const pmix_status_t> codes, Observe
   const size_t id = handler_count_;
   add_handler(codes, {}, nullptr, [](pmix_status_t, size_t) {});
   find_handler(id)->observer = std::move(observer);
+  if (!std::exchange(is_watching_ranks_, true)) {
+    session_.get_service().send_frame(make_frame(wire::pmi::WatchRanksT{}));
+  }
   return id;
 }
 
@@ -141,24 +175,26 @@ void EventHandlers::handle_frame(const Frame& frame) {
     const EntryList info(Bytes::copy_from(frame.payload.get_span()));
     dispatch_event(std::make_shared<const Event>(Event{std::move(*header), info}), false);
   } else if (const auto deaths = unpack_header<wire::pmi::RanksLostT>(frame)) {
-    for (const Rank rank : IndexSet::from_wire(deaths->ranks).to_vector()) {
-      const bool is_remote = !deaths->job_name.empty();
-      pmix_proc_t process =
-          is_remote ? make_process_name(deaths->job_name, rank) : session_.make_name(rank);
-      Event event{.info = EntryList(encode_info(make_death_info(process)).value_or(Bytes()))};
-      event.header.code = kDeathEventCode;
-      event.header.source = is_remote ? kForeignRank : rank;
-      event.header.affected_ranks = IndexSet::from_indexes({event.header.source}).to_wire();
-      if (is_remote) event.remote_source = process;
-      dispatch_event(std::make_shared<const Event>(std::move(event)), false);
+    QueuedEvents entry{.job_name = deaths->job_name,
+                       .dead_ranks = IndexSet::from_wire(deaths->ranks)};
+    for (const Handler& handler : handlers_) {
+      if (handler.is_acknowledged) entry.handler_ids.insert(handler.id);
     }
+    queue_events(std::move(entry));
+  } else if (const auto ended = unpack_header<wire::pmi::RanksEndedT>(frame)) {
+    ended_ranks_ = IndexSet::from_wire(ended->ranks);
+    std::vector<Observer> observers;
+    for (const Handler& handler : handlers_) {
+      if (handler.observer) observers.push_back(handler.observer);
+    }
+    for (const Observer& observer : observers) observer(nullptr);
   }
 }
 
 // The daemon sends an event that precedes a registration again, unless another handler has taken
 // it. It never sends a program's own event to a handler that precedes it.
 bool EventHandlers::dispatch_event(const EventHandle& event, bool is_own_event) {
-  std::vector<const Handler*> handlers;
+  QueuedEvents entry{.event = event};
   std::vector<Observer> observers;
   bool has_named_code = false;
   for (const Handler& handler : handlers_) {
@@ -167,24 +203,60 @@ bool EventHandlers::dispatch_event(const EventHandle& event, bool is_own_event) 
     }
     has_named_code |= !handler.codes.empty();
     if (handler.observer) observers.push_back(handler.observer);
-    if (handler.function != nullptr) handlers.push_back(&handler);
+    if (handler.function != nullptr) entry.handler_ids.insert(handler.id);
+  }
+  if (!entry.handler_ids.empty()) queue_events(std::move(entry));
+  for (const Observer& observer : observers) observer(event.get());
+  return has_named_code;
+}
+
+void EventHandlers::queue_events(QueuedEvents entry) {
+  queued_events_.push_back(std::move(entry));
+  session_.post_task([this] { start_next_chain(); });
+}
+
+void EventHandlers::start_next_chain() {
+  auto chain = std::make_unique<Chain>();
+  chain->session = session_.shared_from_this();
+  Lock lock = session_.acquire_lock();
+  QueuedEvents& entry = queued_events_.front();
+  chain->event = entry.event;
+  if (const auto rank = entry.dead_ranks.find_next(0)) {
+    entry.dead_ranks.erase(*rank);
+    chain->event = make_death_event(entry.job_name, *rank);
+  }
+  std::vector<const Handler*> handlers;
+  for (const Handler& handler : handlers_) {
+    if (entry.handler_ids.contains(handler.id) && handler.function != nullptr && chain->event &&
+        handler.accepts_event(*chain->event)) {
+      handlers.push_back(&handler);
+    }
   }
   std::ranges::stable_sort(handlers, {}, &Handler::category);
-  std::deque<size_t> ids;
-  for (const Handler* handler : handlers) ids.push_back(handler->id);
-  if (!ids.empty()) {
-    session_.post_task([session = &session_, event, ids = std::move(ids)] {
-      auto chain = std::make_unique<Chain>();
-      chain->session = session->shared_from_this();
-      chain->event = event;
-      chain->handler_ids = ids;
-      chain->source = event->remote_source.value_or(session->make_name(event->header.source));
-      chain->info.emplace(event->info.get_entries());
-      run_next_handler(std::move(chain));
-    });
+  for (const Handler* handler : handlers) chain->handler_ids.push_back(handler->id);
+  if (entry.dead_ranks.empty()) {
+    queued_events_.pop_front();
+  } else {
+    session_.post_task([this] { start_next_chain(); });
   }
-  for (const Observer& observer : observers) observer(*event);
-  return has_named_code;
+  lock.unlock();
+  if (chain->handler_ids.empty()) return;
+  const Event& event = *chain->event;
+  chain->source = event.remote_source.value_or(session_.make_name(event.header.source));
+  chain->info.emplace(event.info.get_entries());
+  run_next_handler(std::move(chain));
+}
+
+EventHandlers::EventHandle EventHandlers::make_death_event(const std::string& job_name,
+                                                           Rank rank) const {
+  const bool is_remote = !job_name.empty();
+  pmix_proc_t process = is_remote ? make_process_name(job_name, rank) : session_.make_name(rank);
+  Event event{.info = EntryList(encode_info(make_death_info(process)).value_or(Bytes()))};
+  event.header.code = kDeathEventCode;
+  event.header.source = is_remote ? kForeignRank : rank;
+  event.header.affected_ranks = IndexSet::from_indexes({event.header.source}).to_wire();
+  if (is_remote) event.remote_source = process;
+  return std::make_shared<const Event>(std::move(event));
 }
 
 void EventHandlers::run_next_handler(std::unique_ptr<Chain> chain) {

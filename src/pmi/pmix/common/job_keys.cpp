@@ -180,6 +180,7 @@ std::span<const JobKeys::Key> JobKeys::get_keys() {
        [](Keys keys, Of subject) { return make_uint16(keys.get_local_rank(subject)); }},
       {PMIX_NODE_RANK, kRank,
        [](Keys keys, Of subject) {
+         if (keys.job_.may_share_nodes && !keys.is_local(subject)) return Value();
          const uint32_t offset = keys.is_local(subject) ? keys.job_.first_node_rank : 0;
          return make_uint16(offset + keys.get_local_rank(subject));
        }},

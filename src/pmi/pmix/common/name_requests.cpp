@@ -1,5 +1,6 @@
 #include "pmi/pmix/common/name_requests.hpp"
 
+#include "core/names/open_mpi_port.hpp"
 #include "pmi/pmix/common/value_codec.hpp"
 
 namespace banyan::pmi {
@@ -54,33 +55,9 @@ pmix_status_t convert_status(wire::NameStatus status) {
   }
 }
 
-// The roots of Open MPI's connect and accept meet at PORT:connect and PORT:accept, and continue
-// with other keys that begin with PORT. Returns PORT for those two, and otherwise nothing.
-std::string_view find_opened_port(std::string_view key) {
-  const bool is_opening = key.ends_with(":connect") || key.ends_with(":accept");
-  return is_opening ? key.substr(0, key.rfind(':')) : std::string_view();
-}
-
-// Any other name than those of an exchange is a service's, whose value is its port.
-void remember_peer(const wire::PublishedNameT& name, Program& caller) {
-  const JobId job_id = name.publisher.job_id();
-  if (const std::string_view port = find_opened_port(name.key); !port.empty()) {
-    caller.port_peer = {std::string(port), job_id, name.publisher.rank()};
-  } else if (name.persistence == NamePersistence::Job && name.type == PMIX_STRING) {
-    caller.port_peer = {name.value.substr(0, name.value.find('\0')), job_id, kAnyOwner,
-                        /*opens_port=*/true};
-  }
-}
-
-// Open MPI would wait 600 s for a peer that has died.
-void add_expected_peer(const Program& caller, wire::NameRequestT& request) {
-  const auto& peer = caller.port_peer;
-  if (!peer || request.operation != NameOperation::Lookup || request.keys.size() != 1) return;
-  const std::string& key = request.keys.front();
-  if (key.starts_with(peer->port + ':') && (peer->opens_port || find_opened_port(key).empty())) {
-    request.peer_job_id = peer->job_id;
-    request.peer_rank = peer->rank;
-  }
+bool is_open_mpi_port(const wire::PublishedNameT& name) {
+  const auto port = parse_open_mpi_port(name.value);
+  return name.type == PMIX_STRING && port && port->text.size() + 1 == name.value.size();
 }
 
 }  // namespace
@@ -109,6 +86,7 @@ wire::NameRequestT make_key_request(NameOperation operation, const char* const* 
   wire::NameRequestT request;
   request.operation = operation;
   request.range = read_range(directives);
+  request.has_range = find_directive(directives, PMIX_RANGE) != nullptr;
   request.timeout_s = find_number(directives, PMIX_TIMEOUT).value_or(0);
   for (; keys != nullptr && *keys != nullptr; ++keys) request.keys.emplace_back(*keys);
   if (has_flag(directives, PMIX_WAIT)) {
@@ -121,12 +99,12 @@ wire::NameRequestT make_key_request(NameOperation operation, const char* const* 
 void send_name_request(ServiceClient& service, const ProgramHandle& caller,
                        wire::NameRequestT request, std::function<void(NameResult)> completion) {
   for (const auto& name : request.names) {
-    if (!caller->is_open_mpi) break;
-    // By default it publishes a port for the session, where it would block a restarted server.
-    name->persistence = name->persistence == NamePersistence::FirstRead ? NamePersistence::Exchange
-                                                                        : NamePersistence::Job;
+    // Open MPI 5 publishes a port for the session, where it would block a restarted server.
+    if (caller->is_open_mpi && name->persistence == NamePersistence::Tree &&
+        is_open_mpi_port(*name)) {
+      name->persistence = NamePersistence::Job;
+    }
   }
-  add_expected_peer(*caller, request);
   wire::pmi::AccessNamesT message;
   message.rank = caller->rank;
   message.request = std::make_unique<wire::NameRequestT>(std::move(request));
@@ -134,21 +112,17 @@ void send_name_request(ServiceClient& service, const ProgramHandle& caller,
     completion({PMIX_ERR_OUT_OF_RESOURCE});
     return;
   }
-  service.send_request(
-      std::move(message), {},
-      [caller, completion = std::move(completion)](const auto*, const Bytes& payload) {
-        const auto response = unpack_payload<wire::NameResponseT>(payload);
-        if (!response) {
-          completion({PMIX_ERR_UNREACH});
-          return;
-        }
-        NameResult result{convert_status(response->status)};
-        for (const auto& name : response->names) {
-          if (caller->is_open_mpi) remember_peer(*name, *caller);
-          result.names.push_back(*name);
-        }
-        completion(std::move(result));
-      });
+  service.send_request(std::move(message), {},
+                       [completion = std::move(completion)](const auto*, const Bytes& payload) {
+                         const auto response = unpack_payload<wire::NameResponseT>(payload);
+                         if (!response) {
+                           completion({PMIX_ERR_UNREACH});
+                           return;
+                         }
+                         NameResult result{convert_status(response->status)};
+                         for (const auto& name : response->names) result.names.push_back(*name);
+                         completion(std::move(result));
+                       });
 }
 
 bool decode_name(const wire::PublishedNameT& name, pmix_pdata_t& data) {

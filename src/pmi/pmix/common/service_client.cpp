@@ -10,20 +10,30 @@ namespace {
 
 static_assert(kDeathEventCode == PMIX_ERR_PROC_TERM_WO_SYNC);
 static_assert(kForeignRank == PMIX_RANK_VALID);
+static_assert(kNodeRankKey == std::string_view(PMIX_NODE_RANK) && kNodeRankType == PMIX_UINT16);
 static_assert(kAnyOwner == PMIX_RANK_UNDEF);
 
 constexpr size_t kMaxLogSize = size_t{1} << 20;
 // Bounds the data that the daemon queues for this client.
 constexpr size_t kMaxDataFetchCount = 8;
 
-// Open MPI's only fence with another job is that of MPI_Comm_disconnect.
 wire::pmi::ConnectionChange get_connection_change(const Program& caller,
                                                   const ServiceClient::Fence& fence) {
+  using Change = wire::pmi::ConnectionChange;
   using enum ServiceClient::Operation;
-  if (fence.operation == kConnect) return wire::pmi::ConnectionChange::Connect;
-  return fence.operation == kDisconnect || (fence.operation == kFence && caller.is_open_mpi)
-             ? wire::pmi::ConnectionChange::Disconnect
-             : wire::pmi::ConnectionChange::None;
+  switch (fence.operation) {
+    case kConnect:
+      return Change::Connect;
+    case kDisconnect:
+      return Change::Disconnect;
+    case kConstruct:
+      return Change::Construct;
+    case kDestruct:
+      return Change::Destruct;
+    default:
+      return caller.is_open_mpi && !fence.has_directives ? Change::DisconnectIfConnected
+                                                         : Change::None;
+  }
 }
 
 }  // namespace
@@ -136,10 +146,10 @@ void ServiceClient::commit_entries(Program& caller, std::span<const Entry> entri
 
 ServiceClient::Fence ServiceClient::make_fence(Operation operation, std::string group_name,
                                                InfoSpan directives) {
-  Fence fence{
-      .operation = operation,
-      .group_name = std::move(group_name),
-      .timeout_s = static_cast<uint32_t>(find_number(directives, PMIX_TIMEOUT).value_or(0))};
+  Fence fence{.operation = operation,
+              .group_name = std::move(group_name),
+              .timeout_s = static_cast<uint32_t>(find_number(directives, PMIX_TIMEOUT).value_or(0)),
+              .has_directives = !directives.empty()};
   const InfoSpan group_info = find_array<pmix_info_t>(directives, PMIX_GROUP_INFO, PMIX_INFO);
   if (operation == Operation::kConstruct && !group_info.empty()) {
     fence.group_info = encode_info(group_info).value_or(Bytes());
@@ -176,7 +186,8 @@ void ServiceClient::start_fence(const ProgramHandle& caller, const Fence& fence,
   GroupMembers members;
   for (const auto& [job_name, ranks] : *fence.members) {
     members[parse_job_id(job_name).value_or(0)] |= ranks;
-    if (request.connection_change == wire::pmi::ConnectionChange::Disconnect) {
+    if (request.connection_change == wire::pmi::ConnectionChange::Disconnect ||
+        request.connection_change == wire::pmi::ConnectionChange::DisconnectIfConnected) {
       remote_keys_.erase(job_name);
     }
   }
@@ -212,6 +223,10 @@ ServiceClient::Get ServiceClient::make_get(Rank owner, std::string_view key, Inf
 
 void ServiceClient::start_get(const ProgramHandle& caller, const Get& get,
                               const GetCompletion& completion) {
+  if (get.key == kNodeRankKey && get.owner != kAnyOwner) {  // JobKeys lacks it
+    request_remote_data(get_job_name(), get, completion);
+    return;
+  }
   // In Open MPI's start, the store may have the contact data of the owner's previous program.
   const bool may_be_obsolete = caller->is_in_mpi_start() &&
                                (!get.is_immediate || get.key.empty() || is_open_mpi_key(get.key) ||
@@ -393,15 +408,12 @@ void ServiceClient::write_log(wire::pmi::WriteLogT log, StatusCompletion complet
                });
 }
 
-void ServiceClient::add_event_handler(const Program& caller, uint64_t handler_id,
-                                      std::vector<int32_t> codes, const IndexSet& affected_ranks,
+void ServiceClient::add_event_handler(const Program& caller, wire::pmi::AddEventHandlerT request,
                                       StatusCompletion completion) {
-  send_request(wire::pmi::AddEventHandlerT{.program_id = caller.id,
-                                           .rank = caller.rank,
-                                           .handler_id = handler_id,
-                                           .codes = std::move(codes),
-                                           .affected_ranks = affected_ranks.to_wire()},
-               {}, [completion = std::move(completion)](const Response* response, const Bytes&) {
+  request.program_id = caller.id;
+  request.rank = caller.rank;
+  send_request(std::move(request), {},
+               [completion = std::move(completion)](const Response* response, const Bytes&) {
                  completion(get_status(response, PMIX_ERROR));
                });
 }

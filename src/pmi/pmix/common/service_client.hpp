@@ -32,14 +32,6 @@ std::optional<Message> unpack_payload(const Bytes& payload) {
 
 // One process between its PMIx_Init and PMIx_Finalize.
 struct Program {
-  // The rank whose publications Open MPI expects under keys that begin with `port`.
-  struct PortPeer {
-    std::string port;
-    JobId job_id = 0;
-    Rank rank = 0;            // or kAnyOwner
-    bool opens_port = false;  // it also publishes PORT:connect or PORT:accept
-  };
-
   // Peers may not have committed yet.
   bool is_in_mpi_start() const { return is_open_mpi && !has_completed_fence; }
 
@@ -50,7 +42,6 @@ struct Program {
   uint64_t ended_fence_count = 0;                        // of any operation and outcome
   std::map<std::string, IndexSet> group_members;         // by group name
   std::map<std::string, NamedMembers> cross_job_groups;  // likewise
-  std::optional<PortPeer> port_peer;
 };
 using ProgramHandle = std::shared_ptr<Program>;
 
@@ -65,6 +56,7 @@ class ServiceClient {
     std::string group_name;
     std::optional<NamedMembers> members;  // nullopt fails with PMIX_ERR_BAD_PARAM
     uint32_t timeout_s = 0;               // 0: none was given
+    bool has_directives = false;
     Bytes group_info;
   };
   struct Get {
@@ -141,8 +133,9 @@ class ServiceClient {
   void request_contact_file(std::function<void(const std::string&)> completion);
   // A refused log completes with PMIX_ERR_NOT_SUPPORTED.
   void write_log(wire::pmi::WriteLogT log, StatusCompletion completion);
-  void add_event_handler(const Program& caller, uint64_t handler_id, std::vector<int32_t> codes,
-                         const IndexSet& affected_ranks, StatusCompletion completion);
+  // It sets the program and the rank of `request`.
+  void add_event_handler(const Program& caller, wire::pmi::AddEventHandlerT request,
+                         StatusCompletion completion);
   // Returns nullopt if `range` contradicts `info`.
   std::optional<wire::pmi::RankEventT> make_event(const Program& caller, pmix_status_t code,
                                                   pmix_data_range_t range, InfoSpan info) const;

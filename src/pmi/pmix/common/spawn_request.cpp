@@ -5,8 +5,6 @@
 namespace banyan::pmi {
 namespace {
 
-constexpr std::string_view kParentPortPrefix = "OMPI_PARENT_PORT=";
-
 void append_strings(char** strings, std::vector<std::string>& list) {
   for (; strings != nullptr && *strings != nullptr; ++strings) list.emplace_back(*strings);
 }
@@ -25,13 +23,6 @@ void add_directives(InfoSpan directives, wire::pmi::SpawnDirectivesT& result,
     if (variable.envar == nullptr || variable.value == nullptr) continue;
     program.environment.push_back(std::string(variable.envar) + '=' + variable.value);
   }
-}
-
-std::string find_parent_port(const wire::SpawnProgramT& program) {
-  for (const std::string& variable : program.environment) {
-    if (variable.starts_with(kParentPortPrefix)) return variable.substr(kParentPortPrefix.size());
-  }
-  return {};
 }
 
 }  // namespace
@@ -76,17 +67,14 @@ void send_spawn_request(ServiceClient& service, const ProgramHandle& caller,
     completion({PMIX_ERR_OUT_OF_RESOURCE});
     return;
   }
-  const std::string port = find_parent_port(*request.request->programs.front());
   service.send_request(
       std::move(request), {},
-      [caller, port, completion = std::move(completion)](const auto* response, const Bytes& name) {
+      [completion = std::move(completion)](const auto* response, const Bytes& name) {
         const std::string job_name(as_string_view(name.get_span()));
-        const auto job_id = parse_job_id(job_name);
-        if (!job_id) {
+        if (!parse_job_id(job_name)) {
           completion({response == nullptr ? PMIX_ERR_UNREACH : PMIX_ERR_JOB_FAILED_TO_LAUNCH});
           return;
         }
-        if (!port.empty()) caller->port_peer = {port, *job_id, /*rank=*/0, /*opens_port=*/true};
         completion({PMIX_SUCCESS, job_name});
       });
 }

@@ -176,8 +176,8 @@ ssize_t ClientConnection::write_bytes(std::span<const iovec> parts) {
 void ClientConnection::handle_shutdown() {
   socket_ = -1;
   get_server().remove_client(*this);
-  get_server().channel.send_frame(
-      make_frame(wire::pmi::RankDisconnectedT{.rank = handshake_.rank}));
+  get_server().channel.send_frame(make_frame(
+      wire::pmi::RankDisconnectedT{.rank = handshake_.rank, .socket_inode = client_socket_inode}));
 }
 
 void ClientConnection::acknowledge_request() const {
@@ -229,6 +229,7 @@ void add_client_connection(int socket, ClientHandshake handshake,
   const std::lock_guard lock(table.mutex);
   table.client_socket_inodes[handshake.rank] = peer ? peer->inode_number : 0;
   table.connections[socket] = std::make_shared<ClientConnection>(socket, handshake, handler);
+  table.connections[socket]->client_socket_inode = table.client_socket_inodes[handshake.rank];
 }
 
 ino_t find_client_socket_inode(uint32_t rank) {

@@ -50,6 +50,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   const ProgramHandle program = std::make_shared<Program>();
   bool is_active = true;  // the library knows a client's encoding only until it ends
   bool has_local_entries = false;
+  ino_t client_socket_inode = 0;
 
  private:
   // Returns 1 if request_ has `size` bytes, and otherwise the result of recv.

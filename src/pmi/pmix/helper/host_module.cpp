@@ -18,7 +18,9 @@ pmix_status_t handle_connection(const pmix_proc_t* process, void* /*server_objec
 
 pmix_status_t handle_finalization(const pmix_proc_t* process, void* /*server_object*/,
                                   pmix_op_cbfunc_t callback, void* argument) {
-  get_server().channel.send_frame(make_frame(wire::pmi::RankFinalizedT{.rank = process->rank}));
+  Server& server = get_server();
+  server.channel.send_frame(make_frame(wire::pmi::RankFinalizedT{
+      .rank = process->rank, .socket_inode = server.finalizing_sockets[process->rank]}));
   run_after_pending_calls([callback, argument] { callback(PMIX_SUCCESS, argument); });
   return PMIX_SUCCESS;
 }

@@ -67,8 +67,10 @@ void relay_registration(ClientConnection& connection, uint32_t tag, Unpacker& un
     if (!connection.is_active) return;
     Server& server = get_server();
     server.event_receivers[connection.program->id] = connection.shared_from_this();
-    server.service.add_event_handler(*connection.program, /*handler_id=*/0, codes, ranks,
-                                     [](pmix_status_t) {});
+    wire::pmi::AddEventHandlerT request;
+    request.codes = codes;
+    request.affected_ranks = ranks.to_wire();
+    server.service.add_event_handler(*connection.program, std::move(request), [](pmix_status_t) {});
   });
 }
 

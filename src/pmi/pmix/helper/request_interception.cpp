@@ -50,6 +50,7 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_v
       relay_commit(connection, unpacker);
       return false;
     case kFinalizeCommand:
+      server.finalizing_sockets[client.rank] = connection.client_socket_inode;
       server.remove_client(connection);
       return false;
     case kNotifyCommand:

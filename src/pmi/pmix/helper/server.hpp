@@ -20,6 +20,7 @@ struct Server {
   ServiceClient service;
   std::map<uint64_t, std::shared_ptr<ClientConnection>> event_receivers;  // by program id
   std::map<Rank, ProgramHandle> latest_programs;  // of each rank, the last one with a request
+  std::map<Rank, ino_t> finalizing_sockets;  // of each rank, the last client that has finalized
 };
 
 // The library's module functions have no context parameter. The first call reads StartServer.

@@ -257,6 +257,49 @@ TEST(GroupFenceLimitTest, ValuesOfOtherJobsCountTowardsTheStoreLimit) {
             (std::map<JobId, Status>{{1, Status::kLimitExceeded}, {2, Status::kRanksLost}}));
 }
 
+TEST(GroupFenceLimitTest, EvictableValuesStayUntilTheirSpaceIsNeeded) {
+  test::TreeCluster cluster(2, /*seed=*/0);
+  cluster.start_job(1, {0, 1, 1}, /*store_limit_bytes=*/64 << 10);
+  RemoteJobs& remote_jobs = cluster.get_node(0).remote_jobs;
+  const Bytes value = Bytes::move_from(std::string(20 << 10, 'x'));
+  for (const JobId job_id : {2, 3, 4, 5}) {
+    cluster.start_job(job_id, {1, 1, 1});
+    const GroupMembers members{{1, IndexSet({0, 1})}, {job_id, IndexSet({0, 1})}};
+    std::optional<Status> result;
+    cluster.get_node(0).group_fences.enter_fence(
+        1, 0, members, /*tag=*/0, {}, [&](Status status, const GroupMembers&) { result = status; });
+    cluster.get_node(1).group_fences.enter_fence(job_id, 0, members, /*tag=*/0,
+                                                 {{job_id, 0, "key", 0, value}},
+                                                 [](Status, const GroupMembers&) {});
+    cluster.run_for(1s);
+    ASSERT_EQ(result, Status::kOk);
+    if (job_id != 2) remote_jobs.set_retention(1, job_id, ValueRetention::kEvictable);
+    cluster.end_rank(job_id, 0);
+    cluster.run_for(1s);
+  }
+  for (const JobId job_id : {2, 3, 4, 5}) {
+    EXPECT_EQ(remote_jobs.find_job(1, job_id) == nullptr, job_id == 3) << job_id;
+  }
+}
+
+TEST(GroupFenceLimitTest, FailedFenceLeavesNoEntryIfAnotherMemberNeverCalls) {
+  test::TreeCluster cluster(3, /*seed=*/0);
+  cluster.start_job(1, {0, 2, 1});
+  cluster.start_job(2, {2, 1, 1});
+  const GroupMembers members{{1, IndexSet({0, 2})}, {2, IndexSet({0, 1})}};
+  std::vector<Status> statuses;
+  for (int index = 0; index < 3; ++index) {
+    cluster.get_node(0).group_fences.enter_fence(
+        1, 0, members, /*tag=*/0, {},
+        [&](Status status, const GroupMembers&) { statuses.push_back(status); });
+  }
+  cluster.run_for(1s);
+  cluster.end_rank(2, 0);
+  cluster.run_for(1s);
+  EXPECT_EQ(statuses, std::vector(3, Status::kRanksLost));
+  EXPECT_TRUE(cluster.get_node(0).fence.get_entered_ranks(1).empty());
+}
+
 TEST(GroupFenceLimitTest, RepeatedValueCountsOnce) {
   test::TreeCluster cluster(2, /*seed=*/0);
   cluster.start_job(1, {0, 1, 1}, /*store_limit_bytes=*/64 << 10);

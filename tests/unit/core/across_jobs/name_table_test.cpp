@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "core/base/job_name_format.hpp"
+#include "core/names/open_mpi_port.hpp"
 #include "tree_cluster.hpp"
 
 namespace banyan {
@@ -105,6 +107,44 @@ TEST_P(NameTableTest, LookupEndsWithItsTimeoutItsPeerOrItsCaller) {
   cluster.run_for(5s);
   EXPECT_EQ(*timed_result, "Timeout");
   EXPECT_EQ(cluster.get_root().names.get_entry_count(), 0);
+}
+
+TEST_P(NameTableTest, LookupEndsWithAnyOfItsPeerRanks) {
+  wire::NameRequestT request = make_request(NameOperation::Lookup, "key", /*wait_count=*/1);
+  request.peer_ranks = encode_members({{2, IndexSet({0, 1})}, {3, IndexSet({1, 2})}});
+  const Result result = send_request(1, request);
+  cluster.end_rank(2, 1);
+  cluster.run_for(1s);
+  EXPECT_EQ(*result, "");
+  cluster.end_rank(3, 1);
+  cluster.run_for(1s);
+  EXPECT_EQ(*result, "PeerEnded");
+  EXPECT_EQ(*send_request(1, request), "PeerEnded");
+}
+
+TEST_P(NameTableTest, LookupEndsWithTheJobOfItsPort) {
+  wire::NameRequestT request = make_request(NameOperation::Lookup, "key", /*wait_count=*/1);
+  request.port_job_id = hash_namespace(format_job_name(3, {}));
+  const Result result = send_request(1, request);
+  cluster.end_rank(3, 0);
+  cluster.run_for(1s);
+  EXPECT_EQ(*result, "");
+  end_job(3);
+  EXPECT_EQ(*result, "PeerEnded");
+  EXPECT_EQ(*send_request(1, request), "PeerEnded");
+}
+
+TEST_P(NameTableTest, UnpublicationWithARangeKeepsOtherRanges) {
+  publish_name(1, "key", "shared");
+  publish_name(1, "key", "private", Persistence::Job, wire::NameRange::Job);
+  wire::NameRequestT request = make_request(NameOperation::Unpublish, "key");
+  request.range = wire::NameRange::Job;
+  request.has_range = true;
+  EXPECT_EQ(*send_request(1, request), "Ok");
+  EXPECT_EQ(*send_request(1, request), "NotFound");
+  request.keys.clear();
+  EXPECT_EQ(*send_request(1, request), "Ok");
+  EXPECT_EQ(*look_up_name(1, "key"), "shared");
 }
 
 TEST_P(NameTableTest, SecondClientCannotReadTheAnswerToTheFirst) {

@@ -15,6 +15,7 @@ TopologyHelper::TopologyHelper(const JobContext& context, std::vector<std::strin
   // The job's environment tells the dynamic loader and hwloc about the site.
   std::vector<std::string> environment = context.get_job().spec.environment;
   os::remove_variable(environment, "LD_PRELOAD");
+  os::remove_variable(environment, "LD_AUDIT");
   // These plugins load ICU and X11, and add nothing to the topology that a rank uses.
   os::set_variable(environment, "HWLOC_PLUGINS_BLACKLIST=hwloc_xml_libxml,hwloc_gl");
   try {

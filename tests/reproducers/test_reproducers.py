@@ -55,7 +55,7 @@ def prefix():
 def prefix_without_pmix_client(prefix):
     with tempfile.TemporaryDirectory() as directory:
         shutil.copytree(prefix, directory, symlinks=True, dirs_exist_ok=True)
-        shutil.rmtree(Path(directory, "lib/banyan/audit"))
+        shutil.rmtree(Path(directory, "lib/banyan/preload"))
         yield directory
 
 

@@ -28,11 +28,8 @@ bool is_peer_same_user(int socket) { return get_peer_credentials(socket).uid == 
 
 }  // namespace
 
-// The permission check of kill compares the ids outside all namespaces. Signal 0 is not sent.
 bool may_peer_be_unmapped_user(int socket) {
-  if (!os::has_ambiguous_user_id()) return false;
-  const pid_t pid = get_peer_credentials(socket).pid;
-  return pid <= 0 || ::kill(pid, 0) != 0;
+  return os::has_ambiguous_user_id() && !os::is_own_user(get_peer_credentials(socket));
 }
 
 UserSocketListener::UserSocketListener(asio::io_context& context, const std::string& name,

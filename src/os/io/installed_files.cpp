@@ -21,10 +21,10 @@ namespace fs = std::filesystem;
 struct Installation {
   fs::path directory = fs::read_symlink("/proc/self/exe").parent_path();
   std::map<fs::path, FileDescriptor> files;  // by their path relative to the parent of `directory`
-  fs::path link_prefix;                      // takes the place of that parent
   std::optional<TemporaryPath> link_owner;
+  FileDescriptor link_directory;  // that of link_owner; its number never changes
+  fs::path link_prefix;           // below link_directory, in place of the parent of `directory`
   std::mutex mutex;
-  bool has_links = false;
 };
 
 // Never destroyed, because other threads may use it when the process exits.
@@ -41,21 +41,8 @@ bool has_replaced_file(const Installation& installation) {
   });
 }
 
-void create_links(const Installation& installation) {
-  installation.link_owner->remove_files();
-  check_result(::mkdir(installation.link_prefix.c_str(), S_IRWXU), "cannot create a directory");
-  const fs::path descriptor_directory = "/proc" / fs::read_symlink("/proc/self") / "fd";
-  for (const auto& [relative_path, file] : installation.files) {
-    const fs::path path = installation.link_prefix / relative_path;
-    fs::create_directories(path.parent_path());
-    fs::create_symlink(descriptor_directory / std::to_string(file.get()), path);
-  }
-}
-
-}  // namespace
-
-void open_installed_files() {
-  Installation& installation = get_installation();
+void open_files(Installation& installation) {
+  if (!installation.files.empty()) return;
   const fs::path prefix = installation.directory.parent_path();
   const auto open_file = [&](const fs::path& path) {
     if (FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC)); file) {
@@ -68,19 +55,63 @@ void open_installed_files() {
        !error && entry != end; entry.increment(error)) {
     if (std::error_code ignored; entry->is_regular_file(ignored)) open_file(entry->path());
   }
-  installation.link_prefix = make_mpi_directory_path();
-  installation.link_owner.emplace(installation.link_prefix);
+}
+
+bool has_all_links(const Installation& installation) {
+  return installation.link_directory &&
+         std::ranges::all_of(installation.files, [&](const auto& entry) {
+           return ::access((installation.link_prefix / entry.first).c_str(), F_OK) == 0;
+         });
+}
+
+// Another user may have taken the name of a removed directory, so each one gets a new name.
+void create_links(Installation& installation) {
+  constexpr const char* kOperation = "cannot create a directory for banyan's files";
+  const std::string path = make_mpi_directory_path();
+  installation.link_owner.emplace(path);
+  check_result(::mkdir(path.c_str(), S_IRWXU), kOperation);
+  FileDescriptor directory(
+      check_result(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC), kOperation));
+  const fs::path descriptor_directory = "/proc" / fs::read_symlink("/proc/self") / "fd";
+  if (installation.link_directory) {
+    check_result(::dup3(directory.get(), installation.link_directory.get(), O_CLOEXEC), kOperation);
+  } else {
+    installation.link_prefix = descriptor_directory / std::to_string(directory.get()) /
+                               fs::path(make_mpi_directory_path()).filename();
+    installation.link_directory = std::move(directory);
+  }
+  for (const auto& [relative_path, file] : installation.files) {
+    const fs::path link_path = installation.link_prefix / relative_path;
+    fs::create_directories(link_path.parent_path());
+    fs::create_symlink(descriptor_directory / std::to_string(file.get()), link_path);
+  }
+}
+
+fs::path update_links(Installation& installation) {
+  if (!has_all_links(installation)) create_links(installation);
+  return installation.link_prefix;
+}
+
+}  // namespace
+
+void open_installed_files() {
+  Installation& installation = get_installation();
+  const std::scoped_lock lock(installation.mutex);
+  open_files(installation);
+}
+
+fs::path get_linked_prefix() {
+  Installation& installation = get_installation();
+  const std::scoped_lock lock(installation.mutex);
+  open_files(installation);
+  return update_links(installation);
 }
 
 fs::path get_helper_directory() {
   Installation& installation = get_installation();
   const std::scoped_lock lock(installation.mutex);
-  if (!installation.has_links) {
-    if (!has_replaced_file(installation)) return installation.directory;
-    create_links(installation);
-    installation.has_links = true;
-  }
-  return installation.link_prefix / installation.directory.filename();
+  if (!has_replaced_file(installation)) return installation.directory;
+  return update_links(installation) / installation.directory.filename();
 }
 
 }  // namespace banyan::os

@@ -7,13 +7,20 @@
 
 namespace banyan::os {
 
-// Opens the helpers beside this executable and the files in ../lib/banyan. The caller must have one
-// thread.
+// Opens the helpers beside this executable and the files in ../lib/banyan. All functions of this
+// file are thread-safe, and throw std::system_error.
 void open_installed_files();
 
-// The directory of this executable. If a file of open_installed_files has been replaced, it is the
-// equivalent in a temporary tree of links to the open files instead. Thread-safe. Throws
-// std::system_error.
+// A temporary equivalent of the installation's prefix, with links to the open files. It is created
+// again if it has been removed.
+//
+// Ranks pass this path on to programs that run later or elsewhere, so no other user may be able to
+// create it. It is below /proc/PID/fd, which is accessible only to the process's own user and root.
+// For root's sake it also has a random name that other users cannot list.
+std::filesystem::path get_linked_prefix();
+
+// The directory of this executable, or its equivalent in get_linked_prefix if a file of
+// open_installed_files has been replaced.
 std::filesystem::path get_helper_directory();
 
 }  // namespace banyan::os

@@ -10,6 +10,7 @@
 #include <atomic>
 #include <climits>
 #include <cstdio>
+#include <mutex>
 #include <span>
 #include <system_error>
 
@@ -70,12 +71,17 @@ std::string make_local_temporary_path(std::string_view name_prefix) {
 std::string make_mpi_directory_path() { return make_local_temporary_path(kMpiDirectoryPrefix); }
 
 bool is_mpi_directory_path(std::string_view path) {
+  if (path.starts_with("/proc/")) {
+    return path.find(fmt::format("/{}", kMpiDirectoryPrefix)) != std::string_view::npos;
+  }
   return std::ranges::any_of(kLocalTemporaryDirectories, [&](std::string_view parent) {
     return path.starts_with(fmt::format("{}/{}", parent, kMpiDirectoryPrefix));
   });
 }
 
 TemporaryPath::TemporaryPath(const std::string& path) {
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
   PathList& list = get_path_list();
   while (slot_index_ < list.slot_count && list.slots[slot_index_].is_used) ++slot_index_;
   if (path.size() >= PATH_MAX || slot_index_ == kMaxPathCount) {

@@ -16,10 +16,11 @@ inline constexpr std::array kLocalTemporaryDirectories{"/dev/shm", "/tmp", "/var
 std::string make_local_temporary_path(std::string_view name_prefix);
 // Such a path for the directory of one job's MPI files on this node.
 std::string make_mpi_directory_path();
-// Whether `path` is, or is below, a result of make_mpi_directory_path on any node.
+// Whether `path` is, or is below, a result of make_mpi_directory_path or get_linked_prefix on any
+// node.
 bool is_mpi_directory_path(std::string_view path);
 
-// Owns the file or directory tree at a path, whether or not it exists yet. For one thread only.
+// Owns the file or directory tree at a path, whether or not it exists yet.
 class TemporaryPath {
  public:
   // Throws std::system_error if `path` is too long or the list is full.

@@ -1,8 +1,15 @@
+// The PMIx client includes this file, and links no other code of `os`.
 #pragma once
 
+#include <fcntl.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
-#include "os/io/io.hpp"
+#include <array>
+#include <csignal>
+#include <cstring>
+
+#include "os/io/file_descriptor.hpp"
 
 namespace banyan::os {
 
@@ -11,8 +18,19 @@ namespace banyan::os {
 inline bool has_ambiguous_user_id() {
   constexpr uid_t kOverflowUserId = 65534;
   constexpr const char* kAllUsersCount = "4294967295";
-  return ::geteuid() == kOverflowUserId &&
-         read_proc_file("/proc/self/uid_map").find(kAllUsersCount) == std::string::npos;
+  if (::geteuid() != kOverflowUserId) return false;
+  // A map of all users has one line.
+  std::array<char, 64> map{};
+  const FileDescriptor file(::open("/proc/self/uid_map", O_RDONLY | O_CLOEXEC));
+  return ::read(file.get(), map.data(), map.size() - 1) < 0 ||
+         std::strstr(map.data(), kAllUsersCount) == nullptr;
+}
+
+// `peer` is a socket's SO_PEERCRED. The permission check of kill compares the ids outside all
+// namespaces, and signal 0 is not sent.
+inline bool is_own_user(const ucred& peer) {
+  return peer.uid == ::geteuid() &&
+         (!has_ambiguous_user_id() || (peer.pid > 0 && ::kill(peer.pid, 0) == 0));
 }
 
 }  // namespace banyan::os

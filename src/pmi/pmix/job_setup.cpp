@@ -10,6 +10,7 @@
 #include "pmi/job_description.hpp"
 #include "pmi/job_layout.hpp"
 #include "pmi/mpich_files.hpp"
+#include "pmi/pmix/client_files.hpp"
 #include "pmi/pmix/client_listener.hpp"
 #include "pmi/pmix/open_mpi_parameters.hpp"
 #include "pmi/pmix/pmix_limits.hpp"

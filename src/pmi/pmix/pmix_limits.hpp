@@ -18,7 +18,5 @@ inline constexpr uint32_t kForeignRank = UINT32_MAX - 50;
 // PMIX_ERR_PROC_TERM_WO_SYNC. The daemon is built without the headers of PMIx.
 inline constexpr int32_t kDeathEventCode = -200;
 inline constexpr const char* kServerNamespace = "banyan-server";
-// The abstract name of the socket for banyan's own client. Empty: the job does not use that client.
-inline constexpr const char* kClientSocketVariable = "BANYAN_PMIX_SOCKET";
 
 }  // namespace banyan::pmi

@@ -56,24 +56,15 @@ PmixServer::PmixServer(JobContext& context, MachineProperties machine, PmixListe
       service_(context, [this](Rank rank) { return flush_commits(rank); }),
       resume_timer_(context.get_scheduler()) {
   if (context.get_job().spec.pmix_client == wire::PmixClient::Auto) {
-    audit_module_ = find_audit_module();
+    hook_entry_ = find_hook_entry();
   }
-  if (!audit_module_.empty()) {
+  if (!hook_entry_.empty()) {
     clients_.emplace(context, service_, [this] { return setup_.prepare_job(); });
   }
   setup_.build_job_variables(listener.port, clients_ ? clients_->get_socket_name() : "");
   listener_ = std::make_shared<asio::posix::stream_descriptor>(context.get_io_context(),
                                                                listener.socket.release());
   wait_for_connection();
-}
-
-std::optional<std::string> PmixServer::make_audit_variable(Rank rank) const {
-  if (!clients_) return std::nullopt;
-  const wire::JobSpecT& spec = context_.get_job().spec;
-  const wire::ProgramT& program = *spec.programs.at(get_program_index(spec.programs, rank));
-  auto modules = os::find_variable(program.environment, "LD_AUDIT");
-  if (!modules) modules = os::find_variable(spec.environment, "LD_AUDIT");
-  return "LD_AUDIT=" + append_audit_module(modules.value_or(""), audit_module_);
 }
 
 void PmixServer::wait_for_connection() {

@@ -34,8 +34,8 @@ class PmixServer {
     return setup_.separate_backing_directories(rank);
   }
   void set_cpu_masks(std::span<const std::vector<uint32_t>> masks) { setup_.set_cpu_masks(masks); }
-  // The LD_AUDIT variable that selects banyan's own client for `rank`, if the job uses that.
-  std::optional<std::string> make_audit_variable(Rank rank) const;
+  // As find_hook_entry, or empty if the job uses libpmix's client.
+  const std::string& get_hook_entry() const { return hook_entry_; }
   PmixService& get_service() { return service_; }
   // The process of `rank` has terminated. Handles what banyan-pmix has reported so far, including
   // its own exit, which may be the cause.
@@ -69,7 +69,7 @@ class PmixServer {
   std::shared_ptr<asio::posix::stream_descriptor> listener_;  // handlers hold it weakly
   std::string client_library_;  // empty: the helper loads the system's library
   PmixService service_;
-  std::string audit_module_;
+  std::string hook_entry_;
   std::optional<ClientListener> clients_;
   std::optional<os::Process> helper_;
   std::shared_ptr<net::FrameStream> helper_stream_;

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Under banyan, a C++ program that exhausts its memory limit cannot throw std::bad_alloc, and exits with 127
 # before its handler saves anything. It needs no MPI. CONTROL=1 gives --pmix-client system.
 . "$(dirname "$0")/../support/cross_job.sh"

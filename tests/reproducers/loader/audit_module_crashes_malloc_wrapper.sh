@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Any program crashes under banyan if a library that it links or preloads wraps malloc and has a thread-local
 # variable of the default kind (global-dynamic), as glibc's memusage does. It needs no MPI. CONTROL=1 gives --pmix-client system.
 . "$(dirname "$0")/../support/cross_job.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # If libpmix.so.2 is a regular file, as after `cp -L` into a bundle, the program silently gets libpmix's client, and
 # reads a replaced value after a fence. CONTROL=1 has the same file behind its usual symbolic link.
 . "$(dirname "$0")/../support/cross_job.sh"

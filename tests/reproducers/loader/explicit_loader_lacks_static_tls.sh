@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A program with a library that has large static thread-local storage (jemalloc, TSan's runtime) does not
 # start under banyan if a wrapper runs it through the dynamic loader, or from a memfd. It needs no MPI.
 # CONTROL=1 executes the same program directly.

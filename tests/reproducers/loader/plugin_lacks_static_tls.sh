@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A C++ program uses std::call_once, and then opens a plugin that is compiled with
 # -ftls-model=initial-exec and uses it too. CONTROL=1 gives --pmix-client system.
 . "$(dirname "$0")/../support/two_users.sh"

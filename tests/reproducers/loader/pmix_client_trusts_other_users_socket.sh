@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A rank passes its environment to a later job, as sbatch does, and that job runs Open MPI's mpirun.
 # Another user now has the abstract socket that the variable names. The program must not talk to it.
 # CONTROL=1 lets that user listen on another name.

@@ -1,7 +1,6 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
-# banyan's PMIx client skips hwloc's xml_libxml plugin for the whole process, so the program's own hwloc rejects an XML
-# file with CRLF line ends. CONTROL=1 sets HWLOC_LIBXML=1, which keeps the plugin.
+# After Open MPI's MPI_Init, the program's own hwloc must have its xml_libxml plugin, without which it rejects an XML
+# file with CRLF line ends. CONTROL=1 sets HWLOC_LIBXML=1.
 . "$(dirname "$0")/../support/mpi.sh"
 mpicc.openmpi "$PROGRAMS/mpi/load_xml_topology.c" -lhwloc -o load_xml_topology || exit 2
 lstopo-no-graphics --of xml - | sed 's/$/\r/' >topology.xml

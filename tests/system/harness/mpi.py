@@ -53,6 +53,12 @@ def compile_program(compiler: str, source_name: str, directory: Path, *options: 
     return program
 
 
+def compile_source(text: str, path: Path, *options: object) -> Path:
+    command = ["cc", "-x", "c", "-", "-x", "none", *map(str, options), "-o", str(path)]
+    subprocess.run(command, input=text, text=True, check=True)
+    return path
+
+
 def describe_ranks(nodes: Sequence[Sequence[int]], applications: Sequence[int] = ()) -> list[str]:
     """Returns the sorted output of the `describe` scenario, given each node's ranks."""
     size = sum(len(ranks) for ranks in nodes)

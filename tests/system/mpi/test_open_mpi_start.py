@@ -96,17 +96,12 @@ def test_plugins_without_devices_are_not_loaded(mpi, programs):
         assert f"file={name}" not in output
 
 
-def test_plugins_with_devices_or_a_request_are_loaded(mpi, programs):
-    """unshare removes banyan's module from LD_AUDIT."""
-    script = (
-        "mount -t tmpfs tmpfs /sys/bus && mkdir -p /sys/bus/pci/drivers/hfi1 && "
-        'export LD_AUDIT="$1" && shift && exec "$@"'
-    )
-    wrapper = ("sh", "-c", 'exec unshare --mount sh -c "$0" sh "$LD_AUDIT" "$@"', script)
-    command = (*wrapper, *TRACE_LOADER, "HWLOC_LIBXML=1", programs["openmpi"])
+def test_plugins_with_devices_are_loaded(mpi, programs):
+    script = 'mount -t tmpfs tmpfs /sys/bus && mkdir -p /sys/bus/pci/drivers/hfi1 && exec "$@"'
+    wrapper = ("unshare", "--mount", "sh", "-c", script, "sh")
+    command = (*wrapper, *TRACE_LOADER, programs["openmpi"])
     output = mpi.run_job("-n", 1, *command).assert_success().stderr
     assert "file=libpsm2" in output
-    assert "file=libxml2" in output
     assert "file=libpsm_infinipath" not in output
 
 

@@ -1,8 +1,6 @@
-"""banyan's own PMIx client: its selection, its calls, and jobs that also have libpmix's client."""
+"""banyan's own PMIx client: its calls, and jobs that also have libpmix's client."""
 
 import os
-import platform
-import subprocess
 import sys
 from pathlib import Path
 
@@ -12,6 +10,7 @@ from harness.mpi import (
     ALL_COMPILERS,
     CONDA_DIRECTORY,
     compile_program,
+    compile_source,
     describe_ranks,
     find_helpers,
 )
@@ -39,25 +38,6 @@ def make_command(release, *arguments, program="pmix_calls"):
     assert Path(LIBRARY_PATHS[release]).is_dir()
     variables = ("ASAN_OPTIONS=detect_leaks=0", f"LD_LIBRARY_PATH={LIBRARY_PATHS[release]}")
     return ("env", *variables, PROGRAM_DIRECTORY / program, *arguments)
-
-
-def compile_source(text, path, *options):
-    command = ["cc", "-x", "c", "-", "-x", "none", *options, "-o", path]
-    subprocess.run(command, input=text, text=True, check=True)
-    return path
-
-
-def compile_tls_library(directory, size):
-    source = f"""
-        static __thread char bytes[{size}] __attribute__((tls_model("initial-exec")));
-        char* get_bytes(void) {{ return bytes; }}
-    """
-    return compile_source(source, directory / f"libtls{size}.so", "-shared", "-fPIC")
-
-
-def compile_tls_program(source, directory, size):
-    library = compile_tls_library(directory, size)
-    return compile_source(source, directory / "program", "-Wl,--no-as-needed", library)
 
 
 @pytest.fixture(scope="session")
@@ -221,103 +201,6 @@ def test_libpmix_that_cannot_connect_ends_the_job(mpi, tmp_path):
 def test_libpmix_waits_for_its_server_without_a_timeout(mpi):
     variable = "PMIX_MCA_ptl_base_handshake_wait_time"
     assert mpi.run_job("-n", 1, "printenv", variable, **{variable: "1"}).stdout == "0\n"
-
-
-def test_container_without_the_module_gets_no_message(mpi):
-    script = f"mount -t tmpfs tmpfs {BUILD_DIRECTORY}/lib && /bin/echo inside"
-    result = mpi.run_job("-n", 1, "sh", "-c", 'unshare --mount sh -c "$0"; exit', script)
-    assert (result.assert_success().stdout, result.stderr) == ("inside\n", "")
-
-
-def test_users_audit_module_is_kept(mpi, tmp_path):
-    source = """
-        #include <unistd.h>
-        unsigned la_version(unsigned version) { write(1, "audit\\n", 6); return 1; }
-    """
-    module = compile_source(source, tmp_path / "audit.so", "-shared", "-fPIC")
-    result = mpi.run_job("-n", 1, "-x", f"LD_AUDIT={module}", "unshare", "--mount", "true")
-    assert (result.assert_success().stdout, result.stderr) == (2 * "audit\n", "")
-
-
-@pytest.mark.skipif(
-    platform.machine() != "x86_64" or not Path("/lib/ld-linux.so.2").exists(),
-    reason="needs the loader of 32-bit programs",
-)
-def test_32_bit_program_gets_no_message(mpi, tmp_path):
-    source = 'void _start(void) { __asm__ volatile("int $0x80" : : "a"(1), "b"(0)); }'
-    program = compile_source(source, tmp_path / "program", "-m32", "-nostdlib", "-pie", "-fPIE")
-    assert mpi.run_job("-n", 1, program).assert_success().stderr == ""
-
-
-@pytest.mark.parametrize(
-    ("alignment", "tunables", "has_client"),
-    [(16, "", True), (256, "", False), (16, "glibc.malloc.check=0", False)],
-)
-def test_library_with_large_static_tls_loads(mpi, tmp_path, alignment, tunables, has_client):
-    """As jemalloc and TSan's runtime. The program must run once, in the user's environment."""
-    attributes = f'aligned({alignment}), tls_model("initial-exec")'
-    library_source = f"""
-        __thread char bytes[100000] __attribute__(({attributes}));
-        char* get_bytes(void) {{ return bytes; }}
-    """
-    library = compile_source(library_source, tmp_path / "libtls.so", "-shared", "-fPIC")
-    source = """
-        #include <stdio.h>
-        #include <stdlib.h>
-        char* get_bytes(void);
-        int main(int argc, char** argv) {
-          printf("%s [%s] %d\\n", argv[1], getenv("GLIBC_TUNABLES"), *getenv("LD_AUDIT") != 0);
-          return *get_bytes();
-        }
-    """
-    program = compile_source(source, tmp_path / "program", library)
-    result = mpi.run_job("-n", 1, "-x", f"GLIBC_TUNABLES={tunables}", program, "a b")
-    assert result.assert_success().stdout == f"a b [{tunables}] {has_client:d}\n"
-
-
-def test_valgrind_checks_a_program_with_large_tls(mpi, tmp_path):
-    source = """
-        #include <stdlib.h>
-        int main(void) { *(volatile char*)(malloc(4) + 4) = 0; return 0; }
-    """
-    program = compile_tls_program(source, tmp_path, 4096)
-    result = mpi.run_job("-n", 1, "valgrind", "--quiet", "--error-exitcode=9", program)
-    assert (result.exit_status, "Invalid write of size 1" in result.stderr) == (9, True)
-
-
-@pytest.mark.parametrize("option", [None, "", " -x"], ids=["link", "script", "script-with-option"])
-def test_program_with_large_tls_keeps_its_name_and_arguments(mpi, tmp_path, option):
-    source = """
-        #include <stdio.h>
-        #include <sys/auxv.h>
-        #include <sys/prctl.h>
-        int main(int argc, char** argv) {
-          char name[16];
-          prctl(PR_GET_NAME, name);
-          printf("%s %s", name, (char*)getauxval(AT_EXECFN));
-          for (int index = 0; index < argc; ++index) printf(" [%s]", argv[index]);
-        }
-    """
-    program = compile_tls_program(source, tmp_path, 4096)
-    alias = tmp_path / "alias"
-    if option is None:
-        alias.symlink_to(program)
-    else:
-        alias.write_text(f"#!{program}{option}\n")
-        alias.chmod(0o755)
-    command = (alias, "a b", alias)
-    expected_output = subprocess.check_output(command, text=True)
-    assert mpi.run_job("-n", 1, *command).assert_success().stdout.strip() == expected_output
-
-
-def test_dlopen_keeps_its_reserve_of_static_tls(mpi, tmp_path):
-    source = """
-        #include <dlfcn.h>
-        int main(int argc, char** argv) { return dlopen(argv[1], RTLD_NOW) == 0; }
-    """
-    command = (compile_tls_program(source, tmp_path, 500), compile_tls_library(tmp_path, 1400))
-    subprocess.run(command, check=True)
-    mpi.run_job("-n", 1, *command).assert_success()
 
 
 @pytest.mark.release_only

@@ -1,6 +1,6 @@
-# banyan's own PMIx client, and the audit module that selects it (../client_files.hpp).
+# banyan's own PMIx client, and the preloaded hook that loads it (../client_files.hpp).
 if(NOT CMAKE_SYSTEM_PROCESSOR MATCHES "^(x86_64|aarch64)$")
-  return() # the module makes system calls itself
+  return() # the hook makes system calls itself
 endif()
 set(output_directory ${PROJECT_BINARY_DIR}/lib/banyan)
 
@@ -11,40 +11,37 @@ function(add_rank_library target file_name directory)
                                              LIBRARY_OUTPUT_DIRECTORY ${output_directory}/${directory})
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src)
   target_compile_options(${target} PRIVATE -fno-sanitize=all -fno-exceptions -fno-rtti)
-  target_link_options(${target} PRIVATE -fno-sanitize=all LINKER:-z,noseparate-code)
+  target_link_options(${target} PRIVATE -fno-sanitize=all
+                      LINKER:-z,noseparate-code,-z,defs,-Bsymbolic-functions)
   add_dependencies(banyan-pmix ${target})
   install(TARGETS ${target} LIBRARY DESTINATION lib/banyan/${directory})
 endfunction()
 
-function(add_audit_module target directory source)
-  add_rank_library(${target} module ${directory} ${source})
+function(add_hook target directory sources)
+  add_rank_library(${target} pmix-hook ${directory} ${sources})
   target_compile_options(${target} PRIVATE -ffreestanding -fno-builtin -fno-stack-protector
                                            -fvisibility=hidden ${ARGN})
-  target_link_options(${target} PRIVATE -nostdlib LINKER:-z,defs,-z,norelro ${ARGN})
+  target_link_options(${target} PRIVATE -nostdlib LINKER:-z,norelro ${ARGN})
 endfunction()
 
-function(link_audit_module platform target_path)
-  file(MAKE_DIRECTORY ${output_directory}/audit/${platform})
-  file(CREATE_LINK ${target_path} ${output_directory}/audit/${platform}/module.so SYMBOLIC)
-  install(FILES ${output_directory}/audit/${platform}/module.so
-          DESTINATION lib/banyan/audit/${platform})
+function(link_hook platform target_path)
+  set(path ${output_directory}/preload/${platform}/pmix-hook.so)
+  file(MAKE_DIRECTORY ${output_directory}/preload/${platform})
+  file(CREATE_LINK ${target_path} ${path} SYMBOLIC)
+  install(FILES ${path} DESTINATION lib/banyan/preload/${platform})
 endfunction()
 
 # One directory for each value that glibc gives $PLATFORM.
-add_audit_module(banyan_pmix_audit audit ../audit/module.cpp)
-link_audit_module(${CMAKE_SYSTEM_PROCESSOR} ../module.so)
+add_hook(banyan_pmix_hook preload "../preload/load_hook.cpp;../preload/exec_hook.cpp")
+link_hook(${CMAKE_SYSTEM_PROCESSOR} ../pmix-hook.so)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  link_audit_module(haswell ../module.so)
-  link_audit_module(xeon_phi ../module.so)
-  add_audit_module(banyan_pmix_audit_32 audit/i686 ../audit/inert_module.cpp -m32)
-  link_audit_module(i586 ../i686/module.so)
+  link_hook(haswell ../pmix-hook.so)
+  link_hook(xeon_phi ../pmix-hook.so)
+  add_hook(banyan_pmix_hook_32 preload/i686 ../preload/empty_hook.cpp -m32)
+  link_hook(i586 ../i686/pmix-hook.so)
 endif()
-
-add_library(banyan_pmix_placeholder SHARED ../audit/inert_module.cpp)
-set_target_properties(banyan_pmix_placeholder PROPERTIES
-                      OUTPUT_NAME pmix-original LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-target_compile_options(banyan_pmix_placeholder PRIVATE -fno-sanitize=all)
-target_link_options(banyan_pmix_placeholder PRIVATE -fno-sanitize=all)
+configure_file(../preload/README.txt ${output_directory}/preload/before-libasan.so/README.txt COPYONLY)
+install(FILES ../preload/README.txt DESTINATION lib/banyan/preload/before-libasan.so)
 
 file(GLOB sources CONFIGURE_DEPENDS *.[ch]pp ../common/*.[ch]pp)
 add_rank_library(banyan_pmix_client libpmix-client . ${sources} ../rank_data.cpp
@@ -55,8 +52,7 @@ set(version_script ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(banyan_pmix_client PROPERTIES LINK_DEPENDS ${version_script})
 target_include_directories(banyan_pmix_client SYSTEM PRIVATE ${PMIX_INCLUDE_DIRS})
 target_compile_options(banyan_pmix_client PRIVATE -fvisibility-inlines-hidden)
-target_link_libraries(banyan_pmix_client PRIVATE banyan_schemas
-                      -Wl,--push-state,--no-as-needed banyan_pmix_placeholder -Wl,--pop-state)
-# Open MPI unloads its PMIx component, and may load it again.
-target_link_options(banyan_pmix_client PRIVATE -static-libstdc++ -static-libgcc LINKER:-z,nodelete
-                    LINKER:-soname,libpmix.so.2 LINKER:--version-script=${version_script})
+target_link_libraries(banyan_pmix_client PRIVATE banyan_schemas)
+# installation.cpp takes the count of the client's symbols from DT_HASH.
+target_link_options(banyan_pmix_client PRIVATE -static-libstdc++ -static-libgcc
+                    LINKER:-z,nodelete,--hash-style=both LINKER:--version-script=${version_script})

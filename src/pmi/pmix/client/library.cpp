@@ -3,6 +3,7 @@
 #include <pmix_tool.h>
 
 #include "pmi/pmix/client/library_hooks.hpp"
+#include "pmi/pmix/client/plugin_hooks.hpp"
 #include "pmi/pmix/common/release.hpp"
 
 namespace banyan::pmi {
@@ -41,6 +42,7 @@ std::shared_ptr<Session> open_session() {
     if (!session) return nullptr;
     if (session->get_service().get_keys().get_job().is_oversubscribed) enable_polling_backoff();
     skip_kernel_symbol_search();
+    skip_unusable_plugins();
   }
   ++library.initialization_count;
   const std::lock_guard lock(library.session_mutex);

@@ -1,18 +1,17 @@
 // banyan's own PMIx client. It defines the functions of libpmix that talk to a server, and the
-// program's libpmix, on which it depends, defines all other symbols. Without a session every
+// program's libpmix, in which it is installed, defines all other symbols. Without a session every
 // function passes its call on to that library, whose client then connects to banyan-pmix.
 #pragma once
 
-#include <dlfcn.h>
-
+#include "pmi/pmix/client/installation.hpp"
 #include "pmi/pmix/client/session.hpp"
 
 // Calls the definition of `function` in the program's libpmix.
-#define BANYAN_CALL_ORIGINAL(function, ...)                                   \
-  [] {                                                                        \
-    static auto* const original =                                             \
-        reinterpret_cast<decltype(&function)>(::dlsym(RTLD_NEXT, #function)); \
-    return original;                                                          \
+#define BANYAN_CALL_ORIGINAL(function, ...)                                                    \
+  [] {                                                                                         \
+    static auto* const original =                                                              \
+        reinterpret_cast<decltype(&function)>(banyan::pmi::find_original_function(#function)); \
+    return original;                                                                           \
   }()(__VA_ARGS__)
 
 // Declares `session`, or returns the result of libpmix's `function` if there is none.

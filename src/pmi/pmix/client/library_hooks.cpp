@@ -1,5 +1,6 @@
 #include "pmi/pmix/client/library_hooks.hpp"
 
+#include <dlfcn.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 

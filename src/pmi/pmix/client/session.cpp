@@ -8,7 +8,8 @@
 #include <csignal>
 
 #include "os/io/descriptor_passing.hpp"
-#include "pmi/pmix/pmix_limits.hpp"
+#include "os/process/user_id.hpp"
+#include "pmi/pmix/client_files.hpp"
 
 namespace banyan::pmi {
 namespace {
@@ -23,6 +24,13 @@ os::FileDescriptor connect_socket(std::string_view abstract_name) {
   os::FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (TEMP_FAILURE_RETRY(::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address),
                                    offsetof(sockaddr_un, sun_path) + 1 + name_size)) != 0) {
+    return {};
+  }
+  // The variable may have outlived its job, and any user can take a free abstract name.
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  if (::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 ||
+      !os::is_own_user(peer)) {
     return {};
   }
   return socket;

@@ -11,10 +11,9 @@ namespace banyan::pmi {
 
 using Release = std::array<int, 3>;
 
-// That of the loaded libpmix, which reports "OpenPMIx 5.0.8 (...)".
-inline Release get_library_release() {
+// `text` is a result of PMIx_Get_version, such as "OpenPMIx 5.0.8 (...)".
+inline Release parse_release(const char* text) {
   Release release{};
-  const char* text = PMIx_Get_version();
   text += std::strcspn(text, "0123456789");
   for (int& number : release) {
     char* end = nullptr;
@@ -24,6 +23,8 @@ inline Release get_library_release() {
   }
   return release;
 }
+
+inline Release get_library_release() { return parse_release(PMIx_Get_version()); }
 
 inline std::string format_release(const Release& release) {
   return std::to_string(release[0]) + '.' + std::to_string(release[1]) + '.' +

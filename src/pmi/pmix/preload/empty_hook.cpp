@@ -1,0 +1,1 @@
+// The hook of 32-bit programs, which does nothing.

@@ -1,6 +1,7 @@
 #include "cli/hosts/placement.hpp"
 
 #include <algorithm>
+#include <filesystem>
 #include <set>
 
 #include "cli/hosts/program_placement.hpp"
@@ -11,6 +12,15 @@
 namespace banyan::cli {
 namespace {
 
+// An unknown host is allowed, so a file's name without a slash would silently exclude nothing.
+void check_excluded_file(const HostList& hosts, const HostList& excluded_hosts) {
+  if (excluded_hosts.size() != 1) return;
+  const std::string& name = excluded_hosts.front().name;
+  std::error_code error;
+  if (contains_host(hosts, name) || !std::filesystem::is_regular_file(name, error)) return;
+  throw UsageError("--exclude {0} names none of the job's hosts; for the file, write ./{0}", name);
+}
+
 // The nodes that are not excluded, numbered through all hosts.
 std::vector<NodeIndex> list_available_nodes(const HostList& hosts,
                                             const PlacementRequest& request) {
@@ -19,6 +29,7 @@ std::vector<NodeIndex> list_available_nodes(const HostList& hosts,
     throw UsageError("{} hosts with --nodes-per-host {} exceed the limit of {} nodes", hosts.size(),
                      request.nodes_per_host, kMaxNodeCount);
   }
+  check_excluded_file(hosts, request.excluded_hosts);
   std::vector<NodeIndex> nodes;
   for (NodeIndex node = 0; node < total_count; ++node) {
     const Host& host = hosts[node / request.nodes_per_host];

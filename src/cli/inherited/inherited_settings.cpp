@@ -47,11 +47,13 @@ class SettingApplier {
     check_rank_hosts();
     apply_variable_lists();
     apply_cpu_unit();
-    // The daemons' step runs it once per node, as that of mpirun does.
-    if (is_srun() && find_setting("SLURM_JOB_ID") &&
-        !has_option("--local-nodes --spawn --ssh-command")) {
+    if (find_setting("SLURM_JOB_ID") && !has_option("--local-nodes --ssh-command")) {
       const std::string path = find_site_task_prolog(sources_.get_environment());
-      if (!path.empty()) request_.job.task_prolog.insert(0, path + '\n');
+      request_.job.has_site_task_prolog = !path.empty();
+      // The daemons' step runs it once per node, as that of mpirun does.
+      if (!path.empty() && is_srun() && !has_option("--spawn")) {
+        request_.job.task_prolog.insert(0, path + '\n');
+      }
     }
     // A rank's own CPUs limit the jobs that it launches, and a step has those of its member.
     if (!request_.tree.has_local_nodes && !is_in_enclosing_rank()) {

@@ -1,5 +1,7 @@
 #include "cli/inherited/slurm_configuration.hpp"
 
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <fstream>
@@ -39,8 +41,11 @@ struct SlurmConfiguration {
 };
 
 SlurmConfiguration read_configuration(Environment environment) {
+  constexpr const char* kDefaultPath = "/etc/slurm/slurm.conf";
+  constexpr const char* kConfiglessPath = "/run/slurm/conf/slurm.conf";  // slurmd's cache
   const std::filesystem::path path =
-      os::find_variable(environment, "SLURM_CONF").value_or("/etc/slurm/slurm.conf");
+      os::find_variable(environment, "SLURM_CONF")
+          .value_or(::access(kDefaultPath, F_OK) == 0 ? kDefaultPath : kConfiglessPath);
   SlurmConfiguration configuration{.directory = path.parent_path()};
   configuration.read_file(path);
   return configuration;

@@ -68,13 +68,15 @@ bool is_user_list(std::string_view value, std::span<const GpuList> assignments) 
 
 }  // namespace
 
-std::vector<std::string> find_user_gpu_lists(std::span<const std::string> environment) {
+std::vector<std::string> find_user_gpu_lists(std::span<const std::string> environment,
+                                             bool has_site_task_prolog) {
   // Slurm does not say which GPUs hold a job's shards, nor which of a step's a task is bound to.
   if (os::find_variable(environment, "SLURM_SHARDS_ON_NODE") ||
       os::find_variable(environment, "SLURMD_TRES_BIND")) {
     return {};
   }
   const std::vector<GpuList> assignments = list_assignments(environment);
+  if (assignments.empty() && has_site_task_prolog) return {};
   std::vector<std::string> names;
   for (const std::string_view name : os::kGpuListVariables) {
     const auto value = os::find_variable(environment, name);

@@ -104,11 +104,12 @@ bool is_stdin_file_or_pipe() {
 }
 
 // A cold launch in a rank has that rank's part of the user's GPU lists.
-std::vector<std::string> list_user_variables(bool is_queued) {
+std::vector<std::string> list_user_variables(const JobRequest& request) {
   const os::UserEnvironment& user = get_user_environment();
   std::vector<std::string> environment = user.variables;
-  if (is_queued) return environment;
-  for (const std::string& name : find_user_gpu_lists(user.variables)) {
+  if (request.is_queued) return environment;
+  for (const std::string& name :
+       find_user_gpu_lists(user.variables, request.has_site_task_prolog)) {
     if (const auto value = os::find_variable(user.node_changes, name)) {
       os::set_variable(environment, fmt::format("{}={}", name, *value));
     }
@@ -141,7 +142,8 @@ class JobPlanner {
     job.map = map;
     job.member_index = member_index_;
     job.environment = get_inherited_environment();
-    job.explicit_variable_names = find_user_gpu_lists(job.environment);
+    job.explicit_variable_names =
+        find_user_gpu_lists(job.environment, request_.has_site_task_prolog);
     job.working_directory = launcher_directory_;
     apply_overrides(request_, job);
     for (const std::string& variable : request_.environment) {
@@ -228,7 +230,7 @@ class JobPlanner {
   }
 
   std::vector<std::string> get_inherited_environment() const {
-    std::vector<std::string> environment = list_user_variables(request_.is_queued);
+    std::vector<std::string> environment = list_user_variables(request_);
     std::erase_if(environment, [this](std::string_view variable) {
       const std::string_view name = os::get_variable_name(variable);
       // srun always exports its own variables.

@@ -48,6 +48,7 @@ struct JobRequest {
   std::optional<wire::GpuBindingT> gpu_binding;  // for programs that have none
   bool has_mpi_world = true;
   std::string task_prolog;
+  bool has_site_task_prolog = false;  // in slurm.conf
   bool inherits_environment = true;
   std::optional<uint32_t> exported_ranks_per_node;  // as srun sets SLURM_NTASKS_PER_NODE
   std::vector<std::string> environment;  // NAME=VALUE; a later entry overrides an earlier one

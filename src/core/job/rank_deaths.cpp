@@ -113,6 +113,12 @@ void JobRunner::on_rank_exited(JobId job_id, Rank rank, RankExit exit) {
                        .peak_memory_bytes = exit.peak_memory_bytes,
                        .largest_ranks = {{exit.peak_memory_bytes, rank, tree_.mesh.get_self()}}});
   end_rank(*run, rank, exit);
+  // The steps of a script end with it. Their launchers may hold its output, and so delay the drain.
+  if (run->job.spec.reserves_slots && exit.exit_code == 0 && exit.signal_number == 0 &&
+      !run->end_signal_number) {
+    tree_.reducer.cast_vote(get_job_vote_key(job_id), run->job.map.get_all_nodes(),
+                            make_frame(wire::RanksExitedT{}));
+  }
 }
 
 void JobRunner::on_rank_crashed(JobId job_id, Rank rank, RankExit exit) {

@@ -234,10 +234,18 @@ class Daemon {
     rank_host_.emplace(process_.context, node_->job_runner, self);
     rank_host_->set_machine_node_count(machine_node_count);
     rank_host_->set_node_environment(std::move(node_environment_));
-    rank_host_->set_address_source([this](NodeIndex node) {
-      return process_.bootstrap->get_network().select_address(
-          process_.mesh->get_node_table().get_entry(node).endpoint);
-    });
+    rank_host_->set_address_source({.verify_address =
+                                        [this](NodeIndex node, std::function<void()> on_finished) {
+                                          const NodeEntry entry = process_.mesh->get_entry(node);
+                                          process_.bootstrap->get_network().verify_address(
+                                              entry.endpoint, entry.incarnation,
+                                              std::move(on_finished));
+                                        },
+                                    .select_address =
+                                        [this](NodeIndex node) {
+                                          return process_.bootstrap->get_network().select_address(
+                                              process_.mesh->get_entry(node).endpoint);
+                                        }});
     rank_host_->set_file_broadcaster(file_broadcaster_.emplace(*node_));
     rank_host_->add_front_end(*sessions_);
     rank_host_->add_front_end(

@@ -29,10 +29,28 @@ std::vector<size_t> find_listed_gpus(const IndexSet& numbers, const GpuList& lis
   return indexes;
 }
 
+// A key with this suffix stands for all tiles of one of Intel's GPUs.
+constexpr std::string_view kAllTiles = ".*";
+
 // `use` is the index of a rank that shares the GPU, or marks the holder's job.
-std::string get_reservation_name(const std::string& key, std::string_view use) {
-  const std::string text = fmt::format("{}/{}", key, use);
-  return fmt::format("banyan/gpu/{:x}", XXH64(text.data(), text.size(), 0));
+std::vector<std::string> list_reservation_names(std::string key, std::string_view use) {
+  constexpr uint32_t kMaxTileCount = 4;
+  const bool has_tiles = key.ends_with(kAllTiles);
+  std::vector<std::string> names;
+  for (uint32_t tile = 0; tile < (has_tiles ? kMaxTileCount : 1); ++tile) {
+    if (has_tiles) key.back() = static_cast<char>('0' + tile);
+    const std::string text = fmt::format("{}/{}", key, use);
+    names.push_back(fmt::format("banyan/gpu/{:x}", XXH64(text.data(), text.size(), 0)));
+  }
+  return names;
+}
+
+Holder find_holder(const std::string& key, std::string_view use) {
+  Holder holder = Holder::kNone;
+  for (const std::string& name : list_reservation_names(key, use)) {
+    holder = std::max(holder, Reservation::find_holder(name));
+  }
+  return holder;
 }
 
 std::string get_job_marker(JobId job_id) { return fmt::format("job {}", job_id); }
@@ -63,13 +81,15 @@ GpuAssignment::GpuAssignment(const Job& job, std::span<const std::string> job_en
       const uint32_t local_rank = (job.local_ranks & IndexSet({0, rank})).size();
       ranks_.try_emplace(rank, BoundRank{programs_.size(), local_rank});
     }
-    const std::string_view rocm_list =
-        os::find_variable(program->environment, kRocmListVariable)
-            .value_or(os::find_variable(job_environment, kRocmListVariable).value_or(""));
+    const auto get_value = [&](std::string_view name) {
+      return os::find_variable(program->environment, name)
+          .value_or(os::find_variable(job_environment, name).value_or(""));
+    };
     programs_.push_back(
-        {*program->gpu_binding,
-         find_gpu_lists(*program, job_environment, job.spec.explicit_variable_names),
-         parse_gpu_list(rocm_list)});
+        {.binding = *program->gpu_binding,
+         .lists = find_gpu_lists(*program, job_environment, job.spec.explicit_variable_names),
+         .rocm_gpus = parse_gpu_list(get_value(kRocmListVariable)),
+         .has_pci_order = get_value("CUDA_DEVICE_ORDER") == "PCI_BUS_ID"});
   }
 }
 
@@ -112,7 +132,7 @@ void GpuAssignment::find_candidates(Program& program) const {
   }
 }
 
-// An index depends on the GPUs that a process can see, unlike a UUID or a PCI address.
+// An index depends on the GPUs that a process can see, unlike a UUID or an address.
 GpuCandidate GpuAssignment::identify_gpu(const Program& program, std::string entry) const {
   const std::string_view name = program.lists.front().variable_name;
   size_t index = 0;
@@ -121,13 +141,20 @@ GpuCandidate GpuAssignment::identify_gpu(const Program& program, std::string ent
       index < program.rocm_gpus.size()) {
     entry = program.rocm_gpus[index];
   }
-  const GpuDevice* device = find_gpu_device(list_gpu_devices(), name, entry);
+  const GpuDevice* device = find_gpu_device(list_gpu_devices(), name, entry, program.has_pci_order);
   if (device == nullptr) {
     const bool is_uuid = entry.find('-') != std::string::npos;
     return {is_uuid ? entry : fmt::format("{}/{}", scope_, entry)};
   }
-  const std::string tile = entry.substr(std::min(entry.find('.'), entry.size()));
-  return {(device->uuid.empty() ? device->pci_address : device->uuid) + tile, device->near_cpus};
+  // The partitions of one of AMD's GPUs can have equal UUIDs.
+  const bool uses_uuid =
+      name.starts_with("CUDA_") && device->variable_name == name && !device->uuid.empty();
+  std::string key = uses_uuid ? device->uuid : device->address;
+  if (name.starts_with("ZE_")) {
+    const size_t offset = entry.find('.');
+    key += offset == std::string::npos ? kAllTiles : std::string_view(entry).substr(offset);
+  }
+  return {std::move(key), device->near_cpus};
 }
 
 void GpuAssignment::reserve_exclusive_gpus(std::span<const std::vector<uint32_t>> cpu_masks) {
@@ -152,9 +179,6 @@ void GpuAssignment::reserve_exclusive_gpus(std::span<const std::vector<uint32_t>
 }
 
 void GpuAssignment::report_shortage(std::span<const GpuDemand> demands) const {
-  const auto find_holder = [](const std::string& key, std::string_view use) {
-    return Reservation::find_holder(get_reservation_name(key, use));
-  };
   const size_t rank_count = demands.size();
   const std::string prefix =
       fmt::format("{} rank(s) need {} GPU(s) each, but ", rank_count, demands.front().gpu_count);
@@ -229,9 +253,14 @@ void GpuAssignment::release_rank_gpus(Rank rank) {
 }
 
 bool GpuAssignment::reserve_gpu(const std::string& key, std::string_view use) {
-  auto reservation = Reservation::acquire(get_reservation_name(key, use));
-  if (reservation) reservations_.emplace(key, std::move(*reservation));
-  return reservation.has_value();
+  std::vector<Reservation> parts;
+  for (const std::string& name : list_reservation_names(key, use)) {
+    auto reservation = Reservation::acquire(name);
+    if (!reservation) return false;
+    parts.push_back(std::move(*reservation));
+  }
+  reservations_.emplace(key, std::move(parts));
+  return true;
 }
 
 std::vector<const GpuAssignment::BoundRank*> GpuAssignment::list_visible_ranks(

@@ -35,6 +35,7 @@ class GpuAssignment {
     wire::GpuBindingT binding;
     std::vector<GpuList> lists;
     std::vector<std::string> rocm_gpus;    // the entries of its ROCR_VISIBLE_DEVICES, if any
+    bool has_pci_order = false;            // its CUDA_DEVICE_ORDER is PCI_BUS_ID
     std::vector<GpuCandidate> candidates;  // for the entries of `lists`
   };
   struct BoundRank {
@@ -59,7 +60,7 @@ class GpuAssignment {
   std::string scope_;  // identifies the numbering of the GPUs that the daemon cannot identify
   std::vector<Program> programs_;
   std::map<Rank, BoundRank> ranks_;
-  std::multimap<std::string, Reservation> reservations_;  // by GpuCandidate::key
+  std::multimap<std::string, std::vector<Reservation>> reservations_;  // by GpuCandidate::key
   size_t shared_use_count_ = 0;  // of GPUs that ranks have got without a reservation
   std::string warning_;
 };

@@ -19,10 +19,12 @@ std::vector<GpuDevice> discover_devices() {
   for (std::string line; std::getline(lines, line);) {
     std::istringstream fields(line);
     GpuDevice device;
-    fields >> device.variable_name >> device.uuid >> device.pci_address;
-    if (device.pci_address == "-") device.pci_address.clear();
+    int default_index = -1;
+    fields >> device.variable_name >> device.uuid >> default_index >> device.address;
+    if (device.address == "-") device.address.clear();
     if (device.uuid == "-") device.uuid.clear();
     device.index = std::ranges::count(devices, device.variable_name, &GpuDevice::variable_name);
+    device.default_index = default_index < 0 ? device.index : default_index;
     for (uint32_t cpu_number = 0; fields >> cpu_number;) device.near_cpus.insert(cpu_number);
     devices.push_back(std::move(device));
   }
@@ -46,7 +48,7 @@ std::span<const GpuDevice> list_gpu_devices() {
 }
 
 const GpuDevice* find_gpu_device(std::span<const GpuDevice> devices, std::string_view variable_name,
-                                 std::string_view entry) {
+                                 std::string_view entry, bool has_pci_order) {
   // Only ROCm reads the lists of other runtimes.
   if (std::ranges::count(devices, variable_name, &GpuDevice::variable_name) == 0) {
     variable_name = kRocmListVariable;
@@ -55,7 +57,8 @@ const GpuDevice* find_gpu_device(std::span<const GpuDevice> devices, std::string
     return candidate.variable_name == variable_name &&
            (entry.starts_with("GPU-")
                 ? candidate.uuid.starts_with(entry)
-                : entry.substr(0, entry.find('.')) == std::to_string(candidate.index));
+                : entry.substr(0, entry.find('.')) ==
+                      std::to_string(has_pci_order ? candidate.index : candidate.default_index));
   });
   return device == devices.end() ? nullptr : &*device;
 }

@@ -12,10 +12,11 @@ namespace banyan {
 inline constexpr std::string_view kRocmListVariable = "ROCR_VISIBLE_DEVICES";
 
 struct GpuDevice {
-  std::string variable_name;  // of its runtime's list
-  uint32_t index = 0;         // among that runtime's GPUs, in the order of the PCI bus
-  std::string uuid;           // empty if it is unknown
-  std::string pci_address;    // empty if it is unknown
+  std::string variable_name;   // of its runtime's list
+  uint32_t index = 0;          // among that runtime's GPUs; for CUDA, in the order of the PCI bus
+  uint32_t default_index = 0;  // the same without CUDA_DEVICE_ORDER=PCI_BUS_ID
+  std::string uuid;            // empty if it is unknown
+  std::string address;         // unique on the machine; empty if it is unknown
   IndexSet near_cpus;
 };
 
@@ -34,7 +35,7 @@ std::span<const GpuDevice> list_gpu_devices();
 // `entry` of the list `variable_name` is an index, DEVICE.TILE, or a prefix of a UUID. Returns
 // nullptr if it names none of `devices`.
 const GpuDevice* find_gpu_device(std::span<const GpuDevice> devices, std::string_view variable_name,
-                                 std::string_view entry);
+                                 std::string_view entry, bool has_pci_order);
 
 // Whether the machine has AMD's GPUs and none of NVIDIA. Blocks and throws like list_gpu_devices.
 bool has_only_rocm_devices();

@@ -38,6 +38,22 @@ void ProcessRankHost::prepare_job(const Job& job, Completion completion) {
   }
   const auto processes = std::make_shared<JobProcesses>(*context_, job);
   jobs_[job.id] = processes;
+  if (job.spec.framework != wire::Framework::None) {
+    // A rank tries only the one address of rank 0's node that it gets.
+    completion = [this, job_id = job.id, node = job.map.get_node(0), completion,
+                  prepared_job =
+                      std::weak_ptr(processes)](const std::optional<LaunchError>& error) {
+      if (error) {
+        completion(error);
+        return;
+      }
+      address_source_.verify_address(node, [=, this] {
+        if (const auto current = find_job(job_id); current && current == prepared_job.lock()) {
+          completion(std::nullopt);
+        }
+      });
+    };
+  }
   if (job.spec.broadcast_files.empty() && !job.spec.broadcast_error) {
     processes->prepare_job(std::move(completion));
     return;
@@ -61,7 +77,8 @@ uint16_t ProcessRankHost::get_rendezvous_port(JobId job_id) {
 
 void ProcessRankHost::set_rendezvous_port(const Job& job, uint16_t port) {
   if (const auto processes = find_job(job.id)) {
-    processes->get_spawner().set_rendezvous({get_node_address_(job.map.get_node(0)), port});
+    processes->get_spawner().set_rendezvous(
+        {address_source_.select_address(job.map.get_node(0)), port});
   }
 }
 

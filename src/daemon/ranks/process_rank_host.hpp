@@ -35,10 +35,13 @@ class ProcessRankHost : public RankHost {
   // The number of nodes on this machine, this one included.
   void set_machine_node_count(uint32_t node_count);
   void set_node_environment(NodeEnvironment environment);
+  // The functions of these names in net::Network, for a node.
+  struct AddressSource {
+    std::function<void(NodeIndex, std::function<void()> on_finished)> verify_address;
+    std::function<asio::ip::address(NodeIndex)> select_address;
+  };
   // Required for a job with a framework.
-  void set_address_source(std::function<asio::ip::address(NodeIndex)> get_node_address) {
-    get_node_address_ = std::move(get_node_address);
-  }
+  void set_address_source(AddressSource source) { address_source_ = std::move(source); }
   // Required for a job with broadcast_files.
   void set_file_broadcaster(FileBroadcaster& broadcaster) { file_broadcaster_ = &broadcaster; }
 
@@ -77,7 +80,7 @@ class ProcessRankHost : public RankHost {
 
   std::unique_ptr<RankHostContext> context_;
   std::map<JobId, std::shared_ptr<JobProcesses>> jobs_;
-  std::function<asio::ip::address(NodeIndex)> get_node_address_;
+  AddressSource address_source_;
   FileBroadcaster* file_broadcaster_ = nullptr;
   std::optional<asio::signal_set> child_signal_;
   struct sigaction child_signal_action_ {};

@@ -50,6 +50,17 @@ void append_missing_variables(std::vector<std::string>& environment,
   }
 }
 
+// Sets LD_LIBRARY_PATH to library_path, with `directory` as its first element.
+void prepend_library_directory(const std::string& directory, std::string_view library_path,
+                               std::vector<std::string>& environment) {
+  std::string entry = "LD_LIBRARY_PATH=";
+  if (library_path.substr(0, library_path.find(':')) != directory) {
+    // An empty element would mean the working directory.
+    entry.append(directory).append(library_path.empty() ? "" : ":");
+  }
+  os::set_variable(environment, entry.append(library_path));
+}
+
 std::vector<std::string> get_rank_arguments(const wire::ProgramT& program, Rank rank) {
   std::vector<std::string> arguments = program.arguments;
   if (!program.has_placeholders) return arguments;
@@ -109,11 +120,8 @@ void RankSpawner::use_broadcast_files(const std::string& directory) {
     const std::string_view library_path =
         os::find_variable(program.spec.environment, "LD_LIBRARY_PATH")
             .value_or(os::find_variable(job_environment_, "LD_LIBRARY_PATH").value_or(""));
-    std::string entry = "LD_LIBRARY_PATH=";
-    entry += executable.parent_path().replace_filename("lib");
-    // An empty element would mean the working directory.
-    if (!library_path.empty()) entry.append(":").append(library_path);
-    os::set_variable(program.spec.environment, std::move(entry));
+    program.library_directory = executable.parent_path().replace_filename("lib");
+    prepend_library_directory(program.library_directory, library_path, program.spec.environment);
   }
 }
 
@@ -176,6 +184,7 @@ RankSpawner::Program& RankSpawner::get_program(Rank rank) {
 StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance) {
   StagedRank staged{.options = make_options(rank, local_rank, inheritance),
                     .task_prolog = task_prolog_,
+                    .library_directory = get_program(rank).library_directory,
                     .prolog_stop_token = prolog_stop_source_.get_token()};
   staged.inheritance = std::move(inheritance);
   // Only the disposition of SIGCHLD changes later.
@@ -195,6 +204,11 @@ RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlo
   try {
     if (!staged.task_prolog.empty()) {
       run_task_prologs(staged.task_prolog, staged.options, slots, staged.prolog_stop_token);
+      if (auto& environment = staged.options.environment; !staged.library_directory.empty()) {
+        prepend_library_directory(staged.library_directory,
+                                  os::find_variable(environment, "LD_LIBRARY_PATH").value_or(""),
+                                  environment);
+      }
     }
     if (os::ProcessOptions& options = staged.options; options.executable.empty()) {
       const std::string& name = options.arguments.front();

@@ -22,6 +22,7 @@ namespace banyan {
 struct StagedRank {
   os::ProcessOptions options;
   std::string task_prolog;
+  std::string library_directory;  // of the copies of --broadcast, or empty
   std::stop_token prolog_stop_token;
   RankInheritance inheritance;
   RankStreams streams;
@@ -79,7 +80,8 @@ class RankSpawner {
     IndexSet ranks;
     wire::ProgramT spec;
     os::OriginRecorder origins;
-    std::string executable;  // empty if it is searched after the task prologs
+    std::string executable;         // empty if it is searched after the task prologs
+    std::string library_directory;  // as in StagedRank
     // The variables that are equal for all ranks. Set by the first make_options.
     std::optional<std::vector<std::string>> shared_environment;
   };

@@ -3,8 +3,10 @@
 #include <asio/post.hpp>
 
 #include "net/address.hpp"
+#include "net/asio_scheduler.hpp"
 #include "net/host_resolver.hpp"
 #include "net/local/pair_transport.hpp"
+#include "net/tcp/address_probe.hpp"
 #include "net/tcp/exit_report.hpp"
 #include "net/tcp/listener.hpp"
 #include "net/tcp/tcp_transport.hpp"
@@ -90,6 +92,8 @@ struct Network::State {
   std::vector<std::shared_ptr<Transport>> transports;
   std::vector<TcpTransport*> tcp_transports;  // by Service; empty with PairSockets
   Transport* backup_transport = nullptr;
+  std::optional<AsioScheduler> probe_scheduler;
+  std::optional<AddressProbe> address_probe;
   std::vector<std::function<wire::Statistics()>> statistics_sources;
   std::shared_ptr<Listener> listener;
   Endpoint endpoint;
@@ -134,6 +138,11 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
   state_->add_transport(backup_transport);
   state_->backup_transport = backup_transport.get();
   if (!options.is_listening) return;
+
+  const auto probe_transport = std::make_shared<TcpTransport>(
+      main_context, *state_->tls, address_cache, Service::kMesh, options.incarnation);
+  state_->add_transport(probe_transport);
+  state_->address_probe.emplace(state_->probe_scheduler.emplace(main_context), *probe_transport);
 
   state_->listener = std::make_shared<Listener>(
       monitor_context, options.incarnation,
@@ -188,6 +197,18 @@ void Network::hand_over_launch_link(LinkId link) {
 Address Network::select_address(const Endpoint& endpoint) const {
   if (!state_->address_cache) return asio::ip::address_v4::loopback();
   return state_->address_cache->rank_addresses(get_addresses(endpoint)).addresses.front();
+}
+
+void Network::verify_address(const Endpoint& endpoint, uint64_t incarnation,
+                             std::function<void()> on_finished) {
+  const std::vector<Address> addresses = get_addresses(endpoint);
+  if (!state_->address_probe || addresses.size() <= 1 ||
+      state_->address_cache->is_local_host(addresses) ||
+      state_->address_cache->rank_addresses(addresses).is_first_verified) {
+    on_finished();
+    return;
+  }
+  state_->address_probe->probe_endpoint(endpoint, incarnation, std::move(on_finished));
 }
 
 os::ExitMessage Network::make_exit_report(const Endpoint& endpoint, uint64_t incarnation) {

@@ -75,6 +75,10 @@ class Network {
   bool is_loopback_only() const;
   // The address of the host of `endpoint` that a link would try first. Loopback with PairSockets.
   asio::ip::address select_address(const Endpoint& endpoint) const;
+  // Makes select_address return an address that leads to the process, if any does within 5 s.
+  // on_finished may run inline.
+  void verify_address(const Endpoint& endpoint, uint64_t incarnation,
+                      std::function<void()> on_finished);
   Transport& get_transport(Service service);
   // Only opens links, which reach the kMesh service of a backup. Returns nullptr with PairSockets.
   Transport* get_backup_transport();

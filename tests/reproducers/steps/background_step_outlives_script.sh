@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A background step is not killed when its --reserve script ends with 0. It keeps its slots for --filter-timeout,
 # and the member then fails with 125. CONTROL=1 redirects the step's streams.
 . "$(dirname "$0")/../support/cross_job.sh"

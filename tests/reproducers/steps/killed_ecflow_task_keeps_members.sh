@@ -1,10 +1,10 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Runs the recipe "ecFlow cycle" as written, and kills its task with ecflow_client --kill. The members continue.
-# CONTROL=1 sends SIGTERM to the task's launcher instead. Needs ecFlow in PATH, or in build-recipes beside MPI_DIRECTORY.
+# CONTROL=1 sends SIGTERM to the task's launcher instead. Needs ecFlow in PATH or in build-recipes.
+PROJECT_DIRECTORY=$(realpath "$(dirname "$0")/../../..")
 . "$(dirname "$0")/../support/site.sh"
-PATH=$PATH:$MPI_DIRECTORY/../build-recipes/bin; command -v ecflow_server >/dev/null || exit 2
-RECIPES=$PREFIX/share/doc/banyan/docs/recipes.md; [ -e "$RECIPES" ] || RECIPES=$PREFIX/../docs/recipes.md
+PATH=$PATH:$PROJECT_DIRECTORY/build-recipes/bin; command -v ecflow_server >/dev/null || exit 2
+RECIPES=$PROJECT_DIRECTORY/docs/recipes.md
 create_hosts 0
 sed -n '/^## ecFlow cycle/,/^```$/p' "$RECIPES" | sed '1,/^```sh$/d; $d' >recipe.sh
 printf '%s\n' '#!/bin/sh' 'echo $$ >"pid.$1.$BANYAN_RANK"' 'exec sleep 100' >heat; chmod +x heat recipe.sh
@@ -19,7 +19,8 @@ if [ "$CONTROL" = 1 ]; then
 else
   ecflow_client --kill /forecast/members || exit 2
 fi
-sleep 15
+is_task_aborted() { [ "$(ecflow_client --query state /forecast/members)" = aborted ]; }
+(wait_until is_task_aborted) || exit 1
 grep -i 'kill' ./*.ecf.log | tail -n 3
 echo "task state: $(ecflow_client --query state /forecast/members); job scripts: $(ps -eo args | grep -c '[m]embers.job1$')"
 for file in pid.?.?; do [ ! -e "/proc/$(cat "$file")" ] || { echo "rank ${file#pid.} still runs"; exit 1; }; done

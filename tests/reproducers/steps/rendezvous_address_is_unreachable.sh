@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The host names resolve to a management network on which compute nodes reach only the login host.
 # They reach each other on a second network, which banyan finds. Every rank must be able to connect
 # to MASTER_ADDR. CONTROL=1 lets the compute nodes reach each other on both networks.

@@ -188,22 +188,92 @@ def test_members_take_turns(run_job, node_count):
     assert len(result.assert_success().stdout.split()) == 12
 
 
+def assert_second_launch_waits(banyan, prefix, directory, first_variables, second_variables):
+    def start_job(name, variables):
+        arguments = ("-n", 1, "--gpus-per-rank", 1, *HOLD_GPUS, name)
+        return banyan.start_job(*arguments, prefix=prefix, cwd=directory, environment=variables)
+
+    first = start_job("first", first_variables)
+    wait_until((directory / "started.first").exists, "the first job runs")
+    second = start_job("second", second_variables)
+    started_path = directory / "started.second"
+    wait_until(
+        lambda: started_path.exists() or "waiting for other jobs" in second.read_stderr(),
+        "the second job waits or runs",
+    )
+    has_started = started_path.exists()
+    for name, job in (("first", first), ("second", second)):
+        (directory / f"end.{name}").touch()
+        job.wait_for_exit().assert_success()
+    assert not has_started
+
+
 def test_launch_waits_for_another_that_names_the_gpu_differently(banyan, prefix, tmp_path):
     variables = write_topology(tmp_path, NVIDIA, has_uuids=True)
+    lists = [variables | {"CUDA_VISIBLE_DEVICES": gpu} for gpu in ("1", "GPU-1a")]
+    assert_second_launch_waits(banyan, prefix, tmp_path, *lists)
 
-    def start_job(name, gpu):
-        environment = variables | {"CUDA_VISIBLE_DEVICES": gpu}
-        arguments = ("-n", 1, "--gpus-per-rank", 1, *HOLD_GPUS, name)
-        return banyan.start_job(*arguments, prefix=prefix, cwd=tmp_path, environment=environment)
 
-    first = start_job("first", "1")
-    wait_until((tmp_path / "started.first").exists, "the first job runs")
-    second = start_job("second", "GPU-1a")
-    wait_until(lambda: "waiting for other jobs" in second.read_stderr(), "the second job waits")
-    assert not (tmp_path / "started.second").exists()
-    for name, job in (("first", first), ("second", second)):
-        (tmp_path / f"end.{name}").touch()
-        job.wait_for_exit().assert_success()
+@pytest.mark.parametrize(("first_mask", "second_mask"), [("1.1", "1"), ("1", "1.0")])
+def test_intel_tile_and_its_gpu_exclude_each_other(
+    banyan, prefix, tmp_path, first_mask, second_mask
+):
+    variables = write_topology(tmp_path, INTEL)
+    lists = [variables | {"ZE_AFFINITY_MASK": mask} for mask in (first_mask, second_mask)]
+    assert_second_launch_waits(banyan, prefix, tmp_path, *lists)
+
+
+@pytest.mark.parametrize(("order", "expected_digit"), [("FASTEST_FIRST", 1), ("PCI_BUS_ID", 0)])
+def test_index_names_the_gpu_that_cuda_gives_it(banyan, prefix, tmp_path, order, expected_digit):
+    """Of two models, the second on the PCI bus is the faster."""
+    source = """
+        #include <stdio.h>
+        #include <string.h>
+        int nvmlInit_v2(void) { return 0; }
+        int nvmlDeviceGetCount_v2(unsigned* count) { *count = 2; return 0; }
+        int nvmlDeviceGetHandleByIndex_v2(unsigned index, long* handle) {
+          *handle = index;
+          return 0;
+        }
+        int nvmlDeviceGetUUID(long handle, char* text, unsigned size) {
+          return snprintf(text, size, "GPU-0%ld000000-0000-0000-0000-000000000000", handle) < 0;
+        }
+        int nvmlDeviceGetPciInfo_v3(long handle, unsigned* info) { info[7] = handle; return 0; }
+        int cuInit(unsigned flags) { return 0; }
+        int cuDeviceGet(int* device, int index) { *device = 1 - index; return index > 1; }
+        int cuDeviceGetUuid(char* bytes, int device) {
+          memset(bytes, 0, 16);
+          bytes[0] = device;
+          return 0;
+        }
+    """
+    for name in ("libnvidia-ml.so.1", "libcuda.so.1"):
+        command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / name]
+        subprocess.run(command, input=source, text=True, check=True)
+    variables = {"LD_LIBRARY_PATH": str(tmp_path), "CUDA_DEVICE_ORDER": order}
+    lists = [variables | {"CUDA_VISIBLE_DEVICES": gpu} for gpu in ("0", f"GPU-0{expected_digit}")]
+    assert_second_launch_waits(banyan, prefix, tmp_path, *lists)
+
+
+def test_each_partition_of_an_amd_gpu_is_a_gpu(banyan, prefix):
+    """One CPU node and four partitions, of which a cgroup withholds one."""
+    script = """
+        mount -t tmpfs tmpfs /sys/devices/virtual
+        for node in 0 1 2 3 4; do
+          directory=/sys/devices/virtual/kfd/kfd/topology/nodes/$node; mkdir -p $directory
+          printf 'simd_count %d\\ndrm_render_minor %d\\nunique_id 7\\n' $node $((127 + node)) \\
+            >$directory/properties
+        done
+        devices=/sys/devices/virtual/dev; mkdir -p $devices/dri $devices/shm
+        touch $devices/null $devices/dri/renderD128 $devices/dri/renderD129 $devices/dri/renderD131
+        mount --bind /dev/null $devices/null; mount --rbind $devices /dev
+        exec "$@"
+    """
+    prefix = [*prefix, "unshare", "--mount", "sh", "-ec", script, "sh"]
+    command = ("--gpus-per-rank", 1, "printenv", "ROCR_VISIBLE_DEVICES")
+    result = banyan.run_job("-n", 3, *command, prefix=prefix)
+    assert result.assert_success().get_sorted_lines() == ["0", "1", "2"]
+    banyan.run_job("-n", 4, *command, prefix=prefix).assert_failure(125, "may use only")
 
 
 def test_small_jobs_do_not_overtake_one_that_waits_for_gpus(start_tree, tmp_path):

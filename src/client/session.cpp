@@ -97,7 +97,9 @@ Status Session::fetch_rank(Rank owner, std::optional<std::string_view> key,
   auto& builder = connection_.get_builder();
   connection_.queue_request(wire::rank::CreateFetch(
       builder, request_id, owner, key ? builder.CreateString(key->data(), key->size()) : 0));
+  ++pending_fetch_count_;
   Completion completion = wait_for_completion(request_id);
+  --pending_fetch_count_;
   bypass_record = std::move(completion.bypass_record);
   return completion.status;
 }
@@ -115,7 +117,8 @@ Status Session::queue_fence(uint64_t request_id, const IndexSet& participants,
   if (!participants.contains(rank_)) return Status::kInvalidArgument;
   if (const Status status = validate_call(call, participants); status != Status::kOk) return status;
   if (!connection_.is_connected()) return Status::kDisconnected;
-  if (pending_requests_.size() + (is_in_repeated_barrier_ ? 1 : 0) >= kMaxPendingRequestCount) {
+  if (pending_requests_.size() - pending_fetch_count_ + (is_in_repeated_barrier_ ? 1 : 0) >=
+      kMaxPendingRequestCount) {
     return Status::kLimitExceeded;
   }
   if (participants != last_participants_) {

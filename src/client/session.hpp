@@ -102,6 +102,7 @@ class Session {
   std::map<uint64_t, uint64_t> fence_put_counts_;  // put_count_ at each pending start_fence
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, std::optional<Completion>> pending_requests_;
+  size_t pending_fetch_count_ = 0;     // in pending_requests_
   size_t unreported_fence_count_ = 0;  // completed non-blocking fences in pending_requests_
   uint64_t epoch_ = 0;
   uint64_t read_epoch_ = 0;      // the last one that the application has been given

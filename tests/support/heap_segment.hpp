@@ -32,10 +32,21 @@ class HeapSegment final : public Segment {
   }
   int get_descriptor() const override { return -1; }
   size_t get_preallocation_end_offset() const { return preallocation_end_offset_; }
+  // Makes the segment one of a machine whose stores share limit_bytes.
+  void set_machine(size_t limit_bytes, std::function<size_t()> count_used_bytes) {
+    machine_limit_bytes_ = limit_bytes;
+    count_used_bytes_ = std::move(count_used_bytes);
+  }
+  bool can_use_overflow(size_t byte_count) const override {
+    return !count_used_bytes_ || count_used_bytes_() + byte_count <= machine_limit_bytes_;
+  }
+  size_t get_machine_reserve_bytes() const override { return machine_limit_bytes_ / 2; }
 
  private:
   std::span<uint8_t> memory_;
   size_t preallocation_end_offset_ = 0;
+  size_t machine_limit_bytes_ = 0;
+  std::function<size_t()> count_used_bytes_;
 };
 
 // A SegmentFactory with a default limit of 64 MiB.

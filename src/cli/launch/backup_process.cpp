@@ -15,6 +15,13 @@
 namespace banyan::cli {
 namespace {
 
+// The delay of a replacement doubles while backups keep dying, as under a lack of memory. The nodes
+// collect their tables once it exceeds their timeout.
+constexpr Duration kMinRestartDelay = std::chrono::milliseconds(25);
+constexpr Duration kMaxRestartDelay = std::chrono::seconds(60);
+// A backup that has run for this long is replaced at once.
+constexpr Duration kStableRunTime = std::chrono::seconds(10);
+
 // The nodes and a root come first.
 bool has_spare_port(const wire::BackupTicketT& ticket, size_t machine_node_count) {
   return ticket.first_port == 0 ||
@@ -24,7 +31,8 @@ bool has_spare_port(const wire::BackupTicketT& ticket, size_t machine_node_count
 }  // namespace
 
 BackupProcess::BackupProcess(LaunchPlan& plan, wire::BackupTicketT ticket,
-                             size_t machine_node_count, bool is_tree_forming) {
+                             size_t machine_node_count, bool is_tree_forming)
+    : ticket_(std::move(ticket)) {
   // In a resident tree the process would delay the job by about 10 ms.
   const auto needs_backup = [&](const JobPlan& job) {
     return may_need_backup(job.spec) &&
@@ -32,18 +40,24 @@ BackupProcess::BackupProcess(LaunchPlan& plan, wire::BackupTicketT ticket,
             is_streaming_expected(job.spec));
   };
   if (std::ranges::none_of(plan.jobs, needs_backup) ||
-      !has_spare_port(ticket, machine_node_count)) {
+      !has_spare_port(ticket_, machine_node_count)) {
     return;
   }
   const wire::JobSpecT& first_spec = std::ranges::find_if(plan.jobs, needs_backup)->spec;
   if (is_tree_forming && is_streaming_expected(first_spec)) {
-    ticket.expected_rank_count = JobMap::from_blocks(first_spec.map)->get_rank_count();
+    ticket_.expected_rank_count = JobMap::from_blocks(first_spec.map)->get_rank_count();
   }
-  const std::optional<wire::BackupLocationT> location = start_process(ticket);
+  // Only a resident tree replaces its root, and its other processes have their ports already.
+  ticket_.spare_port_count = is_tree_forming ? 0 : 1;
+  const std::optional<wire::BackupLocationT> location = start_process();
+  if (!location) return;
   for (JobPlan& job : plan.jobs) {
-    if (!location || !needs_backup(job)) continue;
-    job.spec.backup = std::make_unique<wire::BackupLocationT>(*location);
+    if (needs_backup(job)) job.spec.backup = std::make_unique<wire::BackupLocationT>(*location);
   }
+  is_needed_ = true;
+  ticket_.expected_rank_count = 0;
+  ticket_.port = location->endpoint->port;
+  ticket_.incarnation = location->incarnation;
 }
 
 BackupProcess::~BackupProcess() {
@@ -52,29 +66,71 @@ BackupProcess::~BackupProcess() {
 }
 
 void BackupProcess::kill_process() {
+  is_needed_ = false;
   if (process_ && !process_->poll_exit()) process_->signal_group(SIGKILL);
 }
 
-std::optional<wire::BackupLocationT> BackupProcess::start_process(
-    const wire::BackupTicketT& ticket) {
+void BackupProcess::spawn_process(std::vector<os::DescriptorMapping> descriptors) {
+  os::Pipe input = os::create_pipe();
+  os::write_fully(input.write_end.get(),
+                  as_string_view(encode_frame(make_frame(ticket_)).get_span()));
+  input.write_end = {};
+  descriptors.push_back({input.read_end.get(), STDIN_FILENO});
+  process_ = os::spawn_process({.executable = "/proc/self/exe",
+                                .arguments = {"banyan", std::string(spawn::kBackupSubcommand)},
+                                .environment = os::get_environment(),
+                                .descriptors = std::move(descriptors),
+                                .parent_death_signal = SIGKILL});
+}
+
+std::optional<wire::BackupLocationT> BackupProcess::start_process() {
   try {
-    os::Pipe input = os::create_pipe();
     os::Pipe output = os::create_pipe();
-    os::write_fully(input.write_end.get(),
-                    as_string_view(encode_frame(make_frame(ticket)).get_span()));
-    input.write_end = {};
-    process_ = os::spawn_process({.executable = "/proc/self/exe",
-                                  .arguments = {"banyan", std::string(spawn::kBackupSubcommand)},
-                                  .environment = os::get_environment(),
-                                  .descriptors = {{input.read_end.get(), STDIN_FILENO},
-                                                  {output.write_end.get(), STDOUT_FILENO}},
-                                  .parent_death_signal = SIGKILL});
+    spawn_process({{output.write_end.get(), STDOUT_FILENO}});
     output.write_end = {};
     const auto frame =
         decode_frame(Bytes::copy_from(as_byte_span(os::read_to_end(output.read_end.get()))));
     return frame ? unpack_header<wire::BackupLocationT>(*frame) : std::nullopt;
   } catch (const std::system_error&) {
     return std::nullopt;
+  }
+}
+
+BackupSupervisor::BackupSupervisor(asio::io_context& context, Scheduler& scheduler,
+                                   BackupProcess& backup)
+    : scheduler_(scheduler), backup_(backup), exit_descriptor_(context), restart_timer_(scheduler) {
+  if (backup_.is_needed_) wait_for_exit();
+}
+
+void BackupSupervisor::wait_for_exit() {
+  if (!backup_.process_) return;
+  start_time_ = scheduler_.get_time();
+  // Asio makes its descriptor non-blocking, and Process::wait_for_exit would then return early.
+  os::FileDescriptor pidfd = os::open_pidfd(backup_.process_->get_pid());
+  if (!pidfd) return;  // the nodes collect their tables if this backup dies
+  exit_descriptor_.assign(pidfd.release());
+  const auto handle_exit = [this](const std::error_code& error) {
+    if (error) return;
+    exit_descriptor_.close();
+    if (scheduler_.get_time() - start_time_ >= kStableRunTime) restart_delay_ = {};
+    schedule_replacement();
+  };
+  exit_descriptor_.async_wait(asio::posix::stream_descriptor::wait_read, handle_exit);
+}
+
+void BackupSupervisor::schedule_replacement() {
+  restart_timer_.start(restart_delay_, [this] { replace_process(); });
+  restart_delay_ = std::clamp(2 * restart_delay_, kMinRestartDelay, kMaxRestartDelay);
+}
+
+void BackupSupervisor::replace_process() {
+  if (!backup_.is_needed_ || !backup_.process_) return;
+  backup_.process_->wait_for_exit();
+  try {
+    backup_.spawn_process({});
+    wait_for_exit();
+  } catch (const std::system_error&) {
+    schedule_replacement();
   }
 }
 

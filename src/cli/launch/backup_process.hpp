@@ -1,8 +1,10 @@
 #pragma once
 
+#include <asio/posix/stream_descriptor.hpp>
 #include <optional>
 
 #include "cli/plan/launch_plan.hpp"
+#include "core/base/scheduler.hpp"
 #include "os/process/process.hpp"
 #include "wire/stream_generated.h"
 
@@ -24,9 +26,36 @@ class BackupProcess {
   void kill_process();
 
  private:
-  std::optional<wire::BackupLocationT> start_process(const wire::BackupTicketT& ticket);
+  friend class BackupSupervisor;
 
+  // Throws std::system_error.
+  void spawn_process(std::vector<os::DescriptorMapping> descriptors);
+  std::optional<wire::BackupLocationT> start_process();
+
+  wire::BackupTicketT ticket_;
   std::optional<os::Process> process_;
+  bool is_needed_ = false;  // a job has its location, and kill_process has not been called
+};
+
+// Replaces a backup that has died by one with the same port and incarnation. The nodes find their
+// links closed, and upload their contributions again.
+class BackupSupervisor {
+ public:
+  BackupSupervisor(asio::io_context& context, Scheduler& scheduler, BackupProcess& backup);
+  BackupSupervisor(const BackupSupervisor&) = delete;
+  BackupSupervisor& operator=(const BackupSupervisor&) = delete;
+
+ private:
+  void wait_for_exit();
+  void schedule_replacement();
+  void replace_process();
+
+  Scheduler& scheduler_;
+  BackupProcess& backup_;
+  asio::posix::stream_descriptor exit_descriptor_;  // a pidfd
+  TimePoint start_time_;
+  Duration restart_delay_{};
+  Timer restart_timer_;
 };
 
 // The largest number of equal entries of `hosts`.

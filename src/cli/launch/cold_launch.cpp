@@ -57,6 +57,7 @@ RunResult run_cold_launch(LaunchPlan& plan, const EntryPoints& entry_points) {
 
   asio::io_context context;
   net::AsioScheduler scheduler(context);
+  BackupSupervisor backup_supervisor(context, scheduler, backup);
   ChildReaper reaper(
       context, scheduler,
       {.root_pid = root.pid,

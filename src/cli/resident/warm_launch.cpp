@@ -181,15 +181,16 @@ RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::Submit
   for (NodeIndex node = 0; description.first_port != 0 && node < description.hosts.size(); ++node) {
     if (!replaced_nodes.contains(node)) current_hosts.push_back(description.hosts[node]);
   }
-  const BackupProcess backup(plan,
-                             {.key = tree.get_tree_file().key,
-                              .interface = description.interface,
-                              .first_port = description.first_port,
-                              .last_port = description.last_port,
-                              .node_count = static_cast<uint32_t>(description.hosts.size())},
-                             count_max_host_nodes(current_hosts), /*is_tree_forming=*/false);
+  BackupProcess backup(plan,
+                       {.key = tree.get_tree_file().key,
+                        .interface = description.interface,
+                        .first_port = description.first_port,
+                        .last_port = description.last_port,
+                        .node_count = static_cast<uint32_t>(description.hosts.size())},
+                       count_max_host_nodes(current_hosts), /*is_tree_forming=*/false);
   asio::io_context context;
   net::AsioScheduler scheduler(context);
+  BackupSupervisor backup_supervisor(context, scheduler, backup);
   Launcher launcher(context, scheduler, std::move(relay.socket), relay.pid, plan,
                     {.on_root_silent = [&] { ::kill(relay.pid, SIGKILL); },
                      .on_disconnected = [] {},

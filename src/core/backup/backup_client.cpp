@@ -3,17 +3,17 @@
 #include "core/backup/slice_frame.hpp"
 
 namespace banyan {
-namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kSilenceCheckInterval = 250ms;
-// About the CPU time of a handshake at the backup, which drops them if over 256 are in progress.
-constexpr Duration kDialIntervalPerNode = 200us;
-constexpr Duration kMinRedialDelay = 50ms;
-constexpr uint32_t kMaxRedialDoublingCount = 4;
-
-}  // namespace
+BackupClient::Session::Session(BackupClient& client, const Job& job, NodeIndex self)
+    : send_timer(client.scheduler_),
+      link(client.scheduler_, *client.transport_, *job.spec.backup,
+           job.map.get_job_node_index(self),
+           {.is_waiting = [this] { return is_waiting(); },
+            .on_dialed = [this, &client] { client.repeat_frames(*this); },
+            .on_state_changed =
+                [this, &client] {
+                  for (const JobId job_id : job_ids) client.callbacks_.on_state_changed(job_id);
+                }}) {}
 
 BackupClient::BackupClient(Scheduler& scheduler, Transport* transport, Callbacks callbacks)
     : scheduler_(scheduler), transport_(transport), callbacks_(std::move(callbacks)) {
@@ -22,53 +22,92 @@ BackupClient::BackupClient(Scheduler& scheduler, Transport* transport, Callbacks
       std::bind_front(&BackupClient::handle_receipt, this));
   dispatcher_.add_handler<wire::RecordBatchT>(std::bind_front(&BackupClient::handle_batch, this));
   dispatcher_.add_handler<wire::TransferChunkT>(std::bind_front(&BackupClient::handle_chunk, this));
+  dispatcher_.add_handler<wire::BackupMissT>(std::bind_front(&BackupClient::handle_miss, this));
+  dispatcher_.add_handler<wire::BackupProbe>(
+      [](Session& session, const wire::BackupProbe&) { session.link.handle_probe(); });
   if (transport_ != nullptr) transport_->set_handler(this);
 }
 
 BackupClient::~BackupClient() {
-  for (const auto& [link, job_id] : job_ids_) transport_->close_link(link);
+  sessions_.clear();
   if (transport_ != nullptr) transport_->set_handler(nullptr);
 }
 
 void BackupClient::add_job(const Job& job, const JobStore& store, NodeIndex self) {
   if (!job.spec.backup || transport_ == nullptr) return;
-  Session& session = sessions_.try_emplace(job.id, scheduler_, job, store).first->second;
-  session.dial_offset = kDialIntervalPerNode * job.map.get_job_node_index(self);
+  Session& session =
+      sessions_.try_emplace(job.spec.backup->incarnation, *this, job, self).first->second;
+  session.job_ids.insert(job.id);
+  jobs_.emplace(job.id, JobState{job, store, session});
 }
 
 void BackupClient::remove_job(JobId job_id) {
-  const auto entry = sessions_.extract(job_id);
-  const LinkId link = entry ? entry.mapped().link : 0;
-  if (link == 0) return;
-  transport_->send_frame(link, make_frame(wire::BackupReleaseT{.job_id = job_id}));
-  transport_->close_link(link);
-  job_ids_.erase(link);
+  const auto entry = jobs_.extract(job_id);
+  if (!entry) return;
+  Session& session = entry.mapped().session;
+  session.link.send_frame(make_frame(wire::BackupReleaseT{.job_id = job_id}));
+  session.job_ids.erase(job_id);
+  if (session.job_ids.empty()) {
+    sessions_.erase(entry.mapped().job.spec.backup->incarnation);
+    return;
+  }
+  const auto is_job_upload = [&](const auto& item) { return item.first.first.job_id == job_id; };
+  std::erase_if(session.pending_uploads, is_job_upload);
+  std::erase_if(session.stored_uploads, is_job_upload);
+  std::erase_if(session.reply_counts,
+                [&](const auto& item) { return item.first.id.job_id == job_id; });
+  session.monitored_job_ids.erase(job_id);
+  session.link.set_monitored(!session.monitored_job_ids.empty());
+  send_offers(session);
 }
 
 void BackupClient::open_link(JobId job_id, uint32_t gateway_index) {
-  const auto entry = sessions_.find(job_id);
-  if (entry != sessions_.end()) {
-    schedule_dial(entry->second, kDialIntervalPerNode * gateway_index);
-  }
+  const auto entry = jobs_.find(job_id);
+  if (entry != jobs_.end()) entry->second.session.link.open_link(gateway_index);
+}
+
+void BackupClient::start_monitoring(JobId job_id) {
+  const auto entry = jobs_.find(job_id);
+  if (entry == jobs_.end()) return;
+  entry->second.session.monitored_job_ids.insert(job_id);
+  entry->second.session.link.set_monitored(true);
+}
+
+BackupState BackupClient::get_state(JobId job_id) const {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() ? BackupState::kSilent : entry->second.session.link.get_state();
 }
 
 bool BackupClient::can_upload(JobId job_id) const {
-  const auto entry = sessions_.find(job_id);
-  return entry != sessions_.end() && entry->second.can_upload;
+  const auto entry = jobs_.find(job_id);
+  return entry != jobs_.end() && entry->second.refused_fences.empty() &&
+         entry->second.session.link.is_reachable();
 }
 
-bool BackupClient::can_read(JobId job_id) const {
-  const auto entry = sessions_.find(job_id);
-  return entry != sessions_.end() && entry->second.silence < kSilenceTimeout;
+bool BackupClient::is_behind(JobId job_id) const {
+  const auto entry = jobs_.find(job_id);
+  return entry != jobs_.end() && entry->second.is_behind;
+}
+
+bool BackupClient::has_refused_upload(const FenceId& id) const {
+  const auto entry = jobs_.find(id.job_id);
+  return entry != jobs_.end() && entry->second.refused_fences.contains(id);
+}
+
+void BackupClient::update_behind(JobState& state) {
+  if (!state.is_behind) return;
+  const auto& uploads = state.session.pending_uploads;
+  const auto first = uploads.lower_bound({{state.job.id}, 0});
+  state.is_behind = first != uploads.end() && first->first.first.job_id == state.job.id;
 }
 
 void BackupClient::start_upload(const FenceId& id, NodeIndex owner,
                                 std::span<const StoredSlice> slices) {
-  if (!can_upload(id.job_id) || slices.empty()) return;
-  Session& session = sessions_.at(id.job_id);
+  if (!jobs_.contains(id.job_id) || has_refused_upload(id) || slices.empty()) return;
+  Session& session = jobs_.at(id.job_id).session;
   const UploadKey key{id, owner};
-  if (session.stored_owners[id].contains(owner) || session.pending_uploads.contains(key)) return;
-  start_waiting(session);
+  if (session.stored_uploads.contains(key) || session.pending_uploads.contains(key)) return;
+  session.link.start_waiting();
   size_t byte_count = 0;
   for (const StoredSlice& stored : slices) byte_count += stored.slice.size();
   Contribution& contribution = session.pending_uploads[key].contribution;
@@ -81,28 +120,31 @@ void BackupClient::start_upload(const FenceId& id, NodeIndex owner,
 }
 
 void BackupClient::flush_offers(JobId job_id) {
-  const auto entry = sessions_.find(job_id);
-  if (entry != sessions_.end()) send_offers(entry->second);
+  const auto entry = jobs_.find(job_id);
+  if (entry != jobs_.end()) send_offers(entry->second.session);
 }
 
 UploadState BackupClient::get_upload_state(const FenceId& id, const IndexSet& owners) const {
   if (owners.empty()) return UploadState::kStored;
-  const auto session = sessions_.find(id.job_id);
-  if (session == sessions_.end()) return UploadState::kFailed;
-  const auto entry = session->second.stored_owners.find(id);
-  if (entry != session->second.stored_owners.end() && entry->second.contains(owners)) {
+  const auto state = jobs_.find(id.job_id);
+  if (state == jobs_.end()) return UploadState::kFailed;
+  const auto entry = state->second.stored_owners.find(id);
+  if (entry != state->second.stored_owners.end() && entry->second.contains(owners)) {
     return UploadState::kStored;
   }
-  return session->second.can_upload ? UploadState::kPending : UploadState::kFailed;
+  return can_upload(id.job_id) ? UploadState::kPending : UploadState::kFailed;
 }
 
 void BackupClient::erase_uploads(const FenceId& id) {
-  const auto entry = sessions_.find(id.job_id);
-  if (entry == sessions_.end()) return;
+  const auto entry = jobs_.find(id.job_id);
+  if (entry == jobs_.end()) return;
+  Session& session = entry->second.session;
   entry->second.stored_owners.erase(id);
-  auto& uploads = entry->second.pending_uploads;
-  uploads.erase(uploads.lower_bound({id, 0}), uploads.upper_bound({id, kRootNode}));
-  send_offers(entry->second);
+  for (auto* uploads : {&session.pending_uploads, &session.stored_uploads}) {
+    uploads->erase(uploads->lower_bound({id, 0}), uploads->upper_bound({id, kRootNode}));
+  }
+  update_behind(entry->second);
+  send_offers(session);
 }
 
 void BackupClient::request_records(const FenceId& id, NodeIndex owner, Rank rank) {
@@ -115,10 +157,10 @@ void BackupClient::request_contribution(const FenceId& id, NodeIndex owner) {
 
 // An equal request is sent again, because the caller may have dropped the start of its reply.
 void BackupClient::add_request(const Request& request) {
-  Session& session = sessions_.at(request.id.job_id);
-  start_waiting(session);
+  Session& session = jobs_.at(request.id.job_id).session;
+  session.link.start_waiting();
   ++session.reply_counts[request];
-  if (session.link != 0) queue_request(session, request);
+  if (session.link.get_id() != 0) queue_request(session, request);
 }
 
 void BackupClient::queue_request(Session& session, const Request& request) {
@@ -128,64 +170,28 @@ void BackupClient::queue_request(Session& session, const Request& request) {
   } else {
     message.ranks.emplace_back(request.owner, request.rank);
   }
-  session.send_timer.start_unless_pending({}, [this, &session] {
+  session.send_timer.start_unless_pending({}, [&session] {
     for (auto& [id, unsent_message] : std::exchange(session.unsent_requests, {})) {
       unsent_message.id = encode_fence_id(id);
-      transport_->send_frame(session.link, make_frame(unsent_message));
+      session.link.send_frame(make_frame(unsent_message));
     }
   });
 }
 
 void BackupClient::send_offers(Session& session) {
-  if (session.link == 0) return;
+  if (session.link.get_id() == 0) return;
   for (auto& [key, upload] : session.pending_uploads) {
     if (std::exchange(upload.is_offered, true)) continue;
     const auto& [id, owner] = key;
     const Contribution& contribution = upload.contribution;
-    transport_->send_frame(
-        session.link, make_frame(wire::BackupOfferT{.id = encode_fence_id(id),
-                                                    .rank_count = session.job.map.get_rank_count(),
-                                                    .contribution = contribution.get_prefix(
-                                                        owner, contribution.slice_count)}));
+    session.link.send_frame(make_frame(wire::BackupOfferT{
+        .id = encode_fence_id(id),
+        .rank_count = jobs_.at(id.job_id).job.map.get_rank_count(),
+        .contribution = contribution.get_prefix(owner, contribution.slice_count)}));
   }
 }
 
-void BackupClient::start_waiting(Session& session) {
-  if (!session.is_waiting()) session.silence = {};
-  session.silence_timer.start_unless_pending(kSilenceCheckInterval,
-                                             [this, &session] { check_silence(session); });
-  schedule_dial(session, {});
-}
-
-void BackupClient::check_silence(Session& session) {
-  if (!session.is_waiting()) return;
-  session.silence_timer.start(kSilenceCheckInterval, [this, &session] { check_silence(session); });
-  session.silence += kSilenceCheckInterval;
-  if (session.silence != kSilenceTimeout) return;
-  fail_uploads(session);
-  callbacks_.on_silent(session.job.id);
-}
-
-void BackupClient::record_progress(Session& session) {
-  session.silence = {};
-  session.failure_count = 0;
-}
-
-void BackupClient::fail_uploads(Session& session) const {
-  session.can_upload = false;
-  const auto uploads = std::exchange(session.pending_uploads, {});
-  for (const auto& [key, upload] : uploads) callbacks_.on_upload_ended(key.first);
-}
-
-void BackupClient::schedule_dial(Session& session, Duration delay) {
-  if (session.link != 0) return;
-  session.dial_timer.start_unless_pending(delay, [this, &session] { dial_backup(session); });
-}
-
-void BackupClient::dial_backup(Session& session) {
-  const wire::BackupLocationT& location = *session.job.spec.backup;
-  session.link = transport_->open_link(*location.endpoint, location.incarnation);
-  job_ids_.emplace(session.link, session.job.id);
+void BackupClient::repeat_frames(Session& session) {
   for (auto& [key, upload] : session.pending_uploads) upload.is_offered = false;
   send_offers(session);
   for (auto& [request, reply_count] : session.reply_counts) {
@@ -194,22 +200,24 @@ void BackupClient::dial_backup(Session& session) {
   }
 }
 
+BackupClient::Session* BackupClient::find_session(LinkId link) {
+  const auto entry = std::ranges::find(
+      sessions_, link, [](const auto& session) { return session.second.link.get_id(); });
+  return entry == sessions_.end() ? nullptr : &entry->second;
+}
+
 void BackupClient::on_link_closed(LinkId link, CloseReason reason, const std::string& /*detail*/) {
-  const auto entry = job_ids_.extract(link);
-  if (!entry) return;
-  Session& session = sessions_.at(entry.mapped());
-  session.link = 0;
-  session.unsent_requests.clear();
-  if (reason == CloseReason::kRefused) fail_uploads(session);
-  if (!session.is_waiting()) return;
-  const Duration delay =
-      kMinRedialDelay * (1 << std::min(session.failure_count++, kMaxRedialDoublingCount));
-  schedule_dial(session, delay + session.dial_offset % delay);
+  Session* session = find_session(link);
+  if (session == nullptr) return;
+  const bool was_waiting = session->is_waiting();
+  session->unsent_requests.clear();
+  session->pending_uploads.merge(session->stored_uploads);
+  for (const JobId job_id : session->job_ids) jobs_.at(job_id).stored_owners.clear();
+  session->link.handle_close(reason, was_waiting);
 }
 
 void BackupClient::on_frame(LinkId link, const Frame& frame) {
-  const auto entry = job_ids_.find(link);
-  if (entry != job_ids_.end()) dispatcher_.dispatch_frame(sessions_.at(entry->second), frame);
+  if (Session* session = find_session(link)) dispatcher_.dispatch_frame(*session, frame);
 }
 
 // A grant that a new link repeats is no progress: that link may again lose all large segments.
@@ -218,50 +226,87 @@ void BackupClient::handle_grant(Session& session, const wire::BackupGrantT& gran
   send_offers(session);
   const auto entry = session.pending_uploads.find({id, grant.slices.owner()});
   if (entry == session.pending_uploads.end()) return;
-  auto& [contribution, granted_count, is_offered] = entry->second;
-  const uint32_t end = std::min(grant.slices.end(), contribution.slice_count);
-  if (end == 0 || end > granted_count) record_progress(session);
-  granted_count = std::max(granted_count, end);
+  Upload& upload = entry->second;
+  const uint32_t end = std::min(grant.slices.end(), upload.contribution.slice_count);
+  const bool is_progress = end == 0 || end > upload.granted_count;
+  upload.granted_count = std::max(upload.granted_count, end);
   for (uint32_t index = grant.slices.first(); index < end; ++index) {
-    transport_->send_frame(session.link, make_slice_frame(session.store, id, grant.slices.owner(),
-                                                          contribution, index));
+    session.link.send_frame(make_slice_frame(jobs_.at(id.job_id).store, id, grant.slices.owner(),
+                                             upload.contribution, index));
   }
+  if (is_progress) session.link.record_progress();
 }
 
+// Nor is a receipt that it repeats, unless that leaves nothing unanswered.
 void BackupClient::handle_receipt(Session& session, const wire::BackupReceiptT& receipt) {
   const FenceId id = decode_fence_id(receipt.id);
-  record_progress(session);
+  auto entry = session.pending_uploads.extract({id, receipt.owner});
   send_offers(session);
-  if (!receipt.is_stored) {
-    fail_uploads(session);
-  } else if (session.pending_uploads.erase({id, receipt.owner}) > 0) {
-    session.stored_owners[id].insert(receipt.owner);
-    callbacks_.on_upload_ended(id);
+  if (!entry) {
+    session.link.record_progress();
+    return;
+  }
+  JobState& state = jobs_.at(id.job_id);
+  Upload& upload = entry.mapped();
+  const bool is_repeated = std::exchange(upload.has_receipt, true) && upload.granted_count == 0;
+  upload.granted_count = 0;
+  if (receipt.is_stored) {
+    session.stored_uploads.insert(std::move(entry));
+    state.stored_owners[id].insert(receipt.owner);
+  } else {
+    state.refused_fences.insert(id);
+  }
+  update_behind(state);
+  if (!is_repeated || !session.is_waiting()) session.link.record_progress();
+  if (receipt.is_stored) {
+    callbacks_.on_upload_stored(id);
+  } else {
+    callbacks_.on_state_changed(id.job_id);
   }
 }
 
 void BackupClient::handle_batch(Session& session, const wire::RecordBatchT& batch,
                                 const Frame& frame) const {
-  record_progress(session);
-  const JobMap& map = session.job.map;
-  for (const wire::RecordPiece& piece : batch.pieces) {
-    if (piece.offset() + piece.size() == piece.total_size() &&
-        piece.rank() < map.get_rank_count()) {
-      count_reply(session, {decode_fence_id(batch.id), piece.rank(), map.get_node(piece.rank())});
+  const FenceId id = decode_fence_id(batch.id);
+  if (const auto state = jobs_.find(id.job_id); state != jobs_.end()) {
+    const JobMap& map = state->second.job.map;
+    for (const wire::RecordPiece& piece : batch.pieces) {
+      if (piece.offset() + piece.size() == piece.total_size() &&
+          piece.rank() < map.get_rank_count()) {
+        count_reply(session, {id, piece.rank(), map.get_node(piece.rank())});
+      }
     }
   }
+  session.link.acknowledge_reply(get_encoded_size(frame));
   callbacks_.on_reply(frame);
+  session.link.record_progress();
 }
 
 void BackupClient::handle_chunk(Session& session, const wire::TransferChunkT& chunk,
                                 const Frame& frame) const {
-  record_progress(session);
   for (const wire::ContributionPrefix& prefix : chunk.prefixes) {
     if (prefix.held_count() == prefix.slice_count()) {
       count_reply(session, {decode_fence_id(chunk.id), kAllRanks, prefix.owner()});
     }
   }
+  session.link.acknowledge_reply(get_encoded_size(frame));
   callbacks_.on_reply(frame);
+  session.link.record_progress();
+}
+
+void BackupClient::handle_miss(Session& session, const wire::BackupMissT& miss) const {
+  const FenceId id = decode_fence_id(miss.id);
+  IndexSet owners;
+  for (const wire::OwnedRank& entry : miss.ranks) {
+    count_reply(session, {id, entry.rank(), entry.owner()});
+    owners.insert(entry.owner());
+  }
+  for (const NodeIndex owner : miss.owners) {
+    count_reply(session, {id, kAllRanks, owner});
+    owners.insert(owner);
+  }
+  callbacks_.on_miss(id, owners);
+  session.link.record_progress();
 }
 
 void BackupClient::count_reply(Session& session, const Request& request) {

@@ -1,14 +1,15 @@
-// A node's links to the backups of its jobs (backup_server.hpp), one per job. A gateway uploads the
-// contributions of its group (stream_layout.hpp), so other nodes connect only to read.
+// A node's uploads to the backups of its jobs (backup_server.hpp), and its requests to them. A
+// gateway uploads the contributions of its group (stream_layout.hpp), so other nodes connect only
+// to read, or to replace a dead gateway.
 //
-// A link that closes is dialed again while anything is unanswered, and the new one repeats those
-// offers and requests. A backup that makes no progress for kSilenceTimeout is silent. The job's
-// uploads fail from then on, and also once the backup has refused a connection or a contribution.
+// An upload lasts until erase_uploads. Each new link offers it again, whether it was stored or not,
+// so a backup that has replaced a dead one receives every contribution.
 #pragma once
 
 #include <map>
+#include <set>
 
-#include "core/base/transport.hpp"
+#include "core/backup/backup_link.hpp"
 #include "core/job/job_table.hpp"
 #include "core/store/fence_id.hpp"
 #include "core/transfer/contribution.hpp"
@@ -20,15 +21,17 @@ enum class UploadState : uint8_t { kPending, kStored, kFailed };
 
 class BackupClient : private LinkHandler {
  public:
-  // Outlasts an outage of 3 s and the dials after it.
-  static constexpr Duration kSilenceTimeout = std::chrono::seconds(8);
+  static constexpr Duration kSilenceTimeout = BackupLink::kSilenceTimeout;
 
   // None runs inside a call to the BackupClient, and none may remove a job.
   struct Callbacks {
-    std::function<void(const FenceId&)> on_upload_ended;
+    std::function<void(const FenceId&)> on_upload_stored;
     // A RecordBatch or TransferChunk that answers a request.
     std::function<void(const Frame&)> on_reply;
-    std::function<void(JobId)> on_silent;
+    // The backup lacks the contributions of these owners, and has dropped the requests for them.
+    std::function<void(const FenceId&, const IndexSet& owners)> on_miss;
+    // The result of get_state or can_upload may have changed.
+    std::function<void(JobId)> on_state_changed;
   };
 
   // Becomes the handler of `transport`. If that is null, no job has a backup.
@@ -43,10 +46,17 @@ class BackupClient : private LinkHandler {
   void remove_job(JobId job_id);
   // Connects ahead of the first upload, after the gateways with a lower gateway_index.
   void open_link(JobId job_id, uint32_t gateway_index);
+  // Probes the backup until remove_job.
+  void start_monitoring(JobId job_id);
+  // kSilent for a job without a backup.
+  BackupState get_state(JobId job_id) const;
+  // False while the backup is unreachable, and for good once it has lacked the memory for the job.
   bool can_upload(JobId job_id) const;
-  void disable_uploads(JobId job_id) { sessions_.at(job_id).can_upload = false; }
-  // Whether the job has a backup that is not silent.
-  bool can_read(JobId job_id) const;
+  // The job's uploads count as behind until none is pending.
+  void mark_behind(JobId job_id) { jobs_.at(job_id).is_behind = true; }
+  bool is_behind(JobId job_id) const;
+  // Whether the backup has lacked the memory for a contribution to the fence `id`.
+  bool has_refused_upload(const FenceId& id) const;
 
   // Ignores a repeated call.
   void start_upload(const FenceId& id, NodeIndex owner, std::span<const StoredSlice> slices);
@@ -64,8 +74,9 @@ class BackupClient : private LinkHandler {
   using UploadKey = std::pair<FenceId, NodeIndex>;  // with the owner
   struct Upload {
     Contribution contribution;
-    uint32_t granted_count = 0;  // the most on any link
+    uint32_t granted_count = 0;  // the most on any link, since the last receipt
     bool is_offered = false;     // on the current link
+    bool has_receipt = false;    // from an earlier link
   };
   // `rank` is kAllRanks for a whole contribution.
   struct Request {
@@ -77,59 +88,54 @@ class BackupClient : private LinkHandler {
   };
   static constexpr Rank kAllRanks = UINT32_MAX;
 
+  // What this node exchanges with one backup.
   struct Session {
-    Session(Scheduler& scheduler, const Job& job, const JobStore& store)
-        : job(job),
-          store(store),
-          dial_timer(scheduler),
-          send_timer(scheduler),
-          silence_timer(scheduler) {}
+    Session(BackupClient& client, const Job& job, NodeIndex self);
 
     bool is_waiting() const { return !pending_uploads.empty() || !reply_counts.empty(); }
 
+    std::set<JobId> job_ids;
+    std::set<JobId> monitored_job_ids;
+    std::map<UploadKey, Upload> pending_uploads;
+    std::map<UploadKey, Upload> stored_uploads;  // with a receipt on the current link
+    std::map<Request, uint32_t> reply_counts;    // that are outstanding
+    std::map<FenceId, wire::BackupRequestT> unsent_requests;
+    Timer send_timer;
+    BackupLink link;
+  };
+  struct JobState {
     const Job& job;
     const JobStore& store;
-    LinkId link = 0;
-    uint32_t failure_count = 0;  // of links, since the last progress
-    bool can_upload = true;
-    Duration dial_offset{};  // spreads the nodes' dials
-    Duration silence{};      // counted in runs of silence_timer, so a pause of this node adds one
-    std::map<UploadKey, Upload> pending_uploads;
-    std::map<FenceId, IndexSet> stored_owners;
-    std::map<Request, uint32_t> reply_counts;  // that are outstanding
-    std::map<FenceId, wire::BackupRequestT> unsent_requests;
-    Timer dial_timer;
-    Timer send_timer;
-    Timer silence_timer;
+    Session& session;
+    std::map<FenceId, IndexSet> stored_owners;  // as in Session::stored_uploads
+    std::set<FenceId> refused_fences;
+    bool is_behind = false;
   };
 
   void on_link_connected(LinkId /*link*/) override {}
   void on_frame(LinkId link, const Frame& frame) override;
   void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
 
+  Session* find_session(LinkId link);
   void handle_grant(Session& session, const wire::BackupGrantT& grant);
   void handle_receipt(Session& session, const wire::BackupReceiptT& receipt);
   void handle_batch(Session& session, const wire::RecordBatchT& batch, const Frame& frame) const;
   void handle_chunk(Session& session, const wire::TransferChunkT& chunk, const Frame& frame) const;
-  static void record_progress(Session& session);
+  void handle_miss(Session& session, const wire::BackupMissT& miss) const;
   static void count_reply(Session& session, const Request& request);
 
-  // Precedes the addition of an upload or request.
-  void start_waiting(Session& session);
-  void check_silence(Session& session);
-  void fail_uploads(Session& session) const;
-  void schedule_dial(Session& session, Duration delay);
-  void dial_backup(Session& session);
+  void repeat_frames(Session& session);
   void send_offers(Session& session);
   void add_request(const Request& request);
-  void queue_request(Session& session, const Request& request);
+  static void queue_request(Session& session, const Request& request);
+  static void update_behind(JobState& state);
 
   Scheduler& scheduler_;
   Transport* transport_;
   Callbacks callbacks_;
   Dispatcher<Session&> dispatcher_;
-  std::map<JobId, Session> sessions_;
-  std::map<LinkId, JobId> job_ids_;
+  std::map<uint64_t, Session> sessions_;  // by the backup's incarnation
+  std::map<JobId, JobState> jobs_;
 };
 
 }  // namespace banyan

@@ -27,12 +27,20 @@ BackupServer::BackupServer(Scheduler& scheduler, Transport& transport,
     : transport_(transport),
       create_segment_(std::move(create_segment)),
       budget_(std::make_shared<StoreBudget>(limit_bytes)),
+      reply_queue_(scheduler, transport, std::bind_front(&BackupServer::build_replies, this)),
       window_timer_(scheduler),
       spare_timer_(scheduler) {
   dispatcher_.add_handler<wire::BackupOfferT>(std::bind_front(&BackupServer::handle_offer, this));
   dispatcher_.add_handler<wire::TransferChunkT>(std::bind_front(&BackupServer::handle_chunk, this));
   dispatcher_.add_handler<wire::BackupRequestT>(
-      std::bind_front(&BackupServer::handle_request, this));
+      std::bind_front(&ReplyQueue::add_request, &reply_queue_));
+  dispatcher_.add_handler<wire::BackupAcknowledgement>(
+      [this](LinkId link, const wire::BackupAcknowledgement& acknowledgement) {
+        reply_queue_.handle_acknowledgement(link, acknowledgement.byte_count());
+      });
+  dispatcher_.add_handler<wire::BackupProbe>([this](LinkId link, const wire::BackupProbe&) {
+    transport_.send_frame(link, make_frame(wire::BackupProbeT{}));
+  });
   dispatcher_.add_handler<wire::BackupRelease>(
       [this](LinkId, const wire::BackupRelease& release) { handle_release(release.job_id()); });
   transport.set_handler(this);
@@ -46,16 +54,28 @@ std::unique_ptr<JobStore> BackupServer::create_store(uint32_t rank_count) {
 }
 
 void BackupServer::preallocate_store(uint32_t rank_count, size_t byte_count) {
-  spare_store_ = create_store(rank_count);
-  if (!spare_store_) return;
+  spare_.store = create_store(rank_count);
+  if (!spare_.store) return;
   spare_rank_count_ = rank_count;
-  spare_store_->expect_bytes(std::min(byte_count, budget_->limit_bytes / kLimitsPerSpareStore));
-  spare_timer_.start(kSpareStoreTimeout, [this] { take_spare_store(); });
+  charge_job(spare_, std::min(byte_count, budget_->limit_bytes / kLimitsPerSpareStore));
+  spare_timer_.start(kSpareStoreTimeout, [this] { drop_spare_store(); });
 }
 
-std::unique_ptr<JobStore> BackupServer::take_spare_store() {
-  spare_timer_.cancel();
-  return std::move(spare_store_);
+void BackupServer::drop_spare_store() { charged_bytes_ -= std::exchange(spare_, {}).charged_bytes; }
+
+// A store allocates whole extents, and frees none.
+bool BackupServer::charge_job(JobBackup& job, size_t expected_bytes) {
+  const size_t extent_count =
+      (job.store->get_reserved_bytes() + expected_bytes + kSegmentExtentSize - 1) /
+      kSegmentExtentSize;
+  const size_t added_bytes =
+      std::max(extent_count * kSegmentExtentSize, job.charged_bytes) - job.charged_bytes;
+  if (added_bytes > budget_->limit_bytes - charged_bytes_ && &job != &spare_) drop_spare_store();
+  if (added_bytes > budget_->limit_bytes - charged_bytes_) return false;
+  charged_bytes_ += added_bytes;
+  job.charged_bytes += added_bytes;
+  job.store->expect_bytes(expected_bytes);
+  return true;
 }
 
 void BackupServer::on_frame(LinkId link, const Frame& frame) {
@@ -68,6 +88,7 @@ void BackupServer::on_link_closed(LinkId link, CloseReason /*reason*/,
   uploads_.erase(uploads_.lower_bound({link, {}}), uploads_.lower_bound({link + 1, {}}));
   unsent_receipts_.erase(link);
   queued_uploads_.erase(link);
+  reply_queue_.remove_link(link);
 }
 
 void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
@@ -76,7 +97,7 @@ void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
   const UploadKey key{link, id, owner};
   if (released_jobs_.contains(id.job_id) || owner >= kNodeIndexLimit) return;
   JobBackup& job = jobs_[id.job_id];
-  if (!job.store && offer.rank_count == spare_rank_count_) job.store = take_spare_store();
+  if (!job.store && offer.rank_count == spare_rank_count_) job = std::exchange(spare_, {});
   if (!job.store) job.store = create_store(offer.rank_count);
   if (!job.store) {
     end_upload(key, /*is_stored=*/false);
@@ -84,10 +105,15 @@ void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
   }
   Contribution& contribution = job.contributions[id][owner];
   if (contribution.slice_count == UINT32_MAX) {
+    const size_t byte_count =
+        size_t{offer.contribution.slice_count()} * offer.contribution.mean_slice_size();
+    if (!charge_job(job, job.expected_bytes + byte_count)) {
+      end_upload(key, /*is_stored=*/false);
+      return;
+    }
     contribution.slice_count = offer.contribution.slice_count();
     contribution.mean_slice_size = offer.contribution.mean_slice_size();
-    job.expected_bytes += size_t{contribution.slice_count} * contribution.mean_slice_size;
-    job.store->expect_bytes(std::min(job.expected_bytes, job.store->get_free_bytes()));
+    job.expected_bytes += byte_count;
   }
   if (contribution.is_complete()) {
     end_upload(key, /*is_stored=*/true);
@@ -222,43 +248,47 @@ void BackupServer::update_window() {
   if (!uploads_.empty()) window_timer_.start(kWindowInterval, [this] { update_window(); });
 }
 
-void BackupServer::handle_request(LinkId link, const wire::BackupRequestT& request) {
+void BackupServer::build_replies(LinkId link, const wire::BackupRequestT& request,
+                                 std::deque<Frame>& frames) {
   const FenceId id = decode_fence_id(request.id);
-  const auto job = jobs_.find(id.job_id);
-  if (job == jobs_.end()) return;
-  const auto& [store, contributions_by_fence, expected_bytes] = job->second;
-  const auto contributions = contributions_by_fence.find(id);
-  if (!store || contributions == contributions_by_fence.end()) return;
+  if (released_jobs_.contains(id.job_id)) return;
+  JobBackup& job = jobs_[id.job_id];
   const auto find_contribution = [&](NodeIndex owner) {
-    const Contribution* contribution = contributions->second.find_value(owner);
+    const Contribution* contribution = job.contributions[id].find_value(owner);
     return contribution != nullptr && contribution->is_complete() ? contribution : nullptr;
   };
 
+  wire::BackupMissT miss{.id = request.id};
   RecordBatchBuffer batch;
-  const auto send_batch = [&](wire::RecordBatchT header, Bytes payload) {
+  const auto add_batch = [&](wire::RecordBatchT header, Bytes payload) {
     header.id = request.id;
-    transport_.send_frame(link, make_frame(header, std::move(payload)));
+    frames.push_back(make_frame(header, std::move(payload)));
   };
   for (const wire::OwnedRank& entry : request.ranks) {
-    const Contribution* contribution = find_contribution(entry.owner());
-    if (contribution == nullptr) continue;
-    batch.add_records(*store, entry.rank(),
-                      store->find_rank_records(contribution->slices, entry.rank()), send_batch);
-  }
-  batch.flush_frame(send_batch);
-  for (const NodeIndex owner : request.owners) {
-    const Contribution* contribution = find_contribution(owner);
-    for (uint32_t index = 0; contribution != nullptr && index < contribution->slice_count;
-         ++index) {
-      transport_.send_frame(link, make_slice_frame(*store, id, owner, *contribution, index));
+    if (const Contribution* contribution = find_contribution(entry.owner())) {
+      batch.add_records(*job.store, entry.rank(),
+                        job.store->find_rank_records(contribution->slices, entry.rank()),
+                        add_batch);
+    } else {
+      miss.ranks.push_back(entry);
     }
   }
+  batch.flush_frame(add_batch);
+  for (const NodeIndex owner : request.owners) {
+    const Contribution* contribution = find_contribution(owner);
+    if (contribution == nullptr) miss.owners.push_back(owner);
+    for (uint32_t index = 0; contribution != nullptr && index < contribution->slice_count;
+         ++index) {
+      frames.push_back(make_slice_frame(*job.store, id, owner, *contribution, index));
+    }
+  }
+  if (!miss.ranks.empty() || !miss.owners.empty()) transport_.send_frame(link, make_frame(miss));
 }
 
 void BackupServer::handle_release(JobId job_id) {
   if (!released_jobs_.insert(job_id).second) return;
   std::erase_if(uploads_, [&](const auto& entry) { return entry.first.id.job_id == job_id; });
-  jobs_.erase(job_id);
+  if (const auto entry = jobs_.extract(job_id)) charged_bytes_ -= entry.mapped().charged_bytes;
 }
 
 }  // namespace banyan

@@ -6,7 +6,8 @@
 //   node -> backup  TransferChunk  those slices
 //   backup -> node  BackupReceipt  the contribution is stored, or exceeds the memory limit
 //   node -> backup  BackupRequest  answered by RecordBatch frames for ranks, and by TransferChunk
-//                                  frames for whole contributions
+//                                  frames for whole contributions, within a window (ReplyQueue)
+//   backup -> node  BackupMiss     the answer for contributions that it lacks
 //
 // The window is about what arrives in 100 ms, so uploads add about that much to the queues of
 // this host's link, which the root's heartbeats share. Every request is idempotent.
@@ -17,6 +18,7 @@
 #include <map>
 #include <set>
 
+#include "core/backup/reply_queue.hpp"
 #include "core/base/transport.hpp"
 #include "core/store/fence_id.hpp"
 #include "core/transfer/contribution.hpp"
@@ -45,6 +47,7 @@ class BackupServer : private LinkHandler {
     std::unique_ptr<JobStore> store;  // null if its segment could not be created
     std::map<FenceId, NodeMap<Contribution>> contributions;
     size_t expected_bytes = 0;  // offered, and not yet received
+    size_t charged_bytes = 0;   // the most that the store may have allocated
   };
   struct UploadKey {
     LinkId link = 0;
@@ -65,10 +68,12 @@ class BackupServer : private LinkHandler {
 
   // Returns nullptr if the segment cannot be created.
   std::unique_ptr<JobStore> create_store(uint32_t rank_count);
-  std::unique_ptr<JobStore> take_spare_store();
+  void drop_spare_store();
   void handle_offer(LinkId link, const wire::BackupOfferT& offer);
   void handle_chunk(LinkId link, const wire::TransferChunkT& chunk, const Frame& frame);
-  void handle_request(LinkId link, const wire::BackupRequestT& request);
+  // Charges the job for expected_bytes beside what it stores. Returns false at the limit.
+  bool charge_job(JobBackup& job, size_t expected_bytes);
+  void build_replies(LinkId link, const wire::BackupRequestT& request, std::deque<Frame>& frames);
   void handle_release(JobId job_id);
   void end_upload(const UploadKey& key, bool is_stored);
   void send_receipts(LinkId link);
@@ -84,7 +89,9 @@ class BackupServer : private LinkHandler {
   Transport& transport_;
   SegmentFactory create_segment_;
   std::shared_ptr<StoreBudget> budget_;
+  size_t charged_bytes_ = 0;  // of all jobs and the spare store; at most the limit
   Dispatcher<LinkId> dispatcher_;
+  ReplyQueue reply_queue_;
   std::map<JobId, JobBackup> jobs_;
   std::set<JobId> released_jobs_;
   std::map<UploadKey, Upload> uploads_;
@@ -99,7 +106,7 @@ class BackupServer : private LinkHandler {
   uint32_t interval_count_ = 0;
   uint32_t idle_interval_count_ = 0;
   Timer window_timer_;
-  std::unique_ptr<JobStore> spare_store_;  // of preallocate_store
+  JobBackup spare_;  // of preallocate_store
   uint32_t spare_rank_count_ = 0;
   Timer spare_timer_;
 };

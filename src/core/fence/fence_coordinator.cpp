@@ -163,7 +163,9 @@ void FenceCoordinator::plan_transfer(OpenFence& fence, const wire::FenceEnterVot
   // Votes merge in the order of their arrival, and every node would sort the result.
   std::ranges::stable_sort(request.block_ranges, {}, &wire::BlockRange::node);
   request.table_size = vote.table_size;
-  request.is_streamed = vote.can_stream && !owners.empty() &&
+  // A backup that is behind would delay this fence too, which only a larger table is worth.
+  const bool avoids_backup = vote.is_backup_behind && table_bytes <= vote.free_bytes;
+  request.is_streamed = vote.can_stream && !avoids_backup && !owners.empty() &&
                         should_stream(fence.job, table_bytes, fence.nodes, fence.participants,
                                       find_max_range_bytes(vote.block_ranges));
   fence.is_near_limit = table_bytes > vote.free_bytes / kFreeBytesPerTableByte;

@@ -47,12 +47,17 @@ FenceParticipant::FenceParticipant(ControlTree& tree, JobTable& job_table, Store
                        if (stream != nullptr) stream->handle_chunk(sender);
                      }}),
       backup_(tree.mesh.get_scheduler(), backup_transport,
-              {.on_upload_ended = [this](const FenceId& id) { check_transfer(id); },
+              {.on_upload_stored = [this](const FenceId& id) { check_transfer(id); },
                .on_reply =
                    [this](const Frame& frame) {
                      tree_.mesh.get_dispatcher().dispatch_frame({kBackupNode, 0, 0}, frame);
                    },
-               .on_silent = [this](JobId job_id) { streams_.reroute_requests(job_id); }}),
+               .on_miss =
+                   [this](const FenceId& id, const IndexSet& owners) {
+                     FenceStream* stream = streams_.find_stream(id);
+                     if (stream != nullptr) stream->handle_backup_miss(owners);
+                   },
+               .on_state_changed = [this](JobId job_id) { handle_backup_state(job_id); }}),
       streams_(tree, exchange_, backup_) {
   job_table.add_observer(*this);
   register_fence_votes(tree.reducer);
@@ -341,6 +346,13 @@ void FenceParticipant::check_transfer(const FenceId& id) {
   if (SetState* set = find_open_set(id)) set->round->check_transfer();
 }
 
+void FenceParticipant::handle_backup_state(JobId job_id) {
+  streams_.handle_backup_state(job_id);
+  for (auto& [subject, set] : jobs_.at(job_id).sets) {
+    if (set.round) set.round->check_transfer();
+  }
+}
+
 void FenceParticipant::handle_contribution(const FenceId& id, NodeIndex owner) {
   if (SetState* set = find_open_set(id)) set->round->upload_contribution(owner);
   FenceStream* stream = streams_.find_stream(id);
@@ -369,6 +381,11 @@ void FenceParticipant::on_job_added(const Job& job) {
   if (JobStore* store = store_.find_job_store(job.id)) {
     jobs_.emplace(job.id, JobState{job, *store});
     backup_.add_job(job, *store, tree_.mesh.get_self());
+    store->set_reservation_releaser([this, store, &job] {
+      if (store->can_bypass() || job.spec.fence_data == wire::FenceData::Stream) {
+        streams_.release_decided_tables(job.id);
+      }
+    });
   }
   // First contacts are slow once the ranks start, so a job that probably streams connects now.
   const IndexSet& nodes = job.map.get_all_nodes();

@@ -61,9 +61,11 @@ class FenceParticipant : private JobObserver {
     return state != nullptr && state->pending_counts[rank] == kMaxPendingFencesPerRank;
   }
   // Brings the records of a stale rank (StoreReader::is_stale) up to date. `completion` runs once,
-  // possibly inline, unless the job is removed first. It gets the records that bypass the store.
-  void fetch_rank(JobId job_id, Rank reader, Rank owner, FetchCompletion completion) {
-    streams_.fetch_rank(job_id, reader, owner, std::move(completion));
+  // never inline, unless the job is removed first. It gets the records that bypass the store.
+  // For kLibbanyan, the rank may stay stale for the records of other interfaces.
+  void fetch_rank(JobId job_id, Rank reader, Rank owner, FetchCompletion completion,
+                  RankInterface interface = RankInterface::kPmi) {
+    streams_.fetch_rank(job_id, reader, owner, std::move(completion), interface);
   }
   // A hint that local ranks will get the records of `ranks`.
   void prefetch_ranks(JobId job_id, const IndexSet& ranks) {
@@ -140,6 +142,7 @@ class FenceParticipant : private JobObserver {
   void handle_trim(const wire::FenceTrimT& trim);
   void handle_transfer_state(const FenceId& id);
   void check_transfer(const FenceId& id);
+  void handle_backup_state(JobId job_id);
   void handle_contribution(const FenceId& id, NodeIndex owner);
   void resend_notices();
 

@@ -65,9 +65,11 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
       !store.can_bypass() && services_.job.spec.fence_data != wire::FenceData::Stream;
   vote.can_stream = can_stream;
   vote.needs_backup = !services_.streams.are_deaths_fatal(services_.job);
+  vote.is_backup_behind = services_.backup.is_behind(id_.job_id);
   const bool is_stream_likely =
-      vote.can_stream && should_stream(services_.job, vote.table_size.new_bytes() * nodes_.size(),
-                                       nodes_, participants_);
+      vote.can_stream && !vote.is_backup_behind &&
+      should_stream(services_.job, vote.table_size.new_bytes() * nodes_.size(), nodes_,
+                    participants_);
   // Offers may overtake the root's request for a stream.
   if (is_stream_likely) {
     services_.exchange.set_background_state(id_, nodes_, BackgroundState::kStopped);
@@ -325,11 +327,13 @@ void FenceRound::cast_confirm_vote(const EntryQueue& queue) {
 void FenceRound::publish_blocks() {
   services_.exchange.publish_blocks(id_);
   for (const wire::BlockSlice& slice : inline_slices_) services_.store.publish_block(slice);
-  if (FenceStream* stream = services_.streams.find_stream(id_)) stream->handle_success();
-  // The backup has lost the race, and would delay the job's later fences too.
-  if (is_racing_backup_ &&
+  FenceStream* stream = services_.streams.find_stream(id_);
+  if (stream != nullptr) stream->handle_success();
+  keeps_uploads_ = stream != nullptr;
+  // The backup has lost the race.
+  if (keeps_uploads_ && is_racing_backup_ &&
       services_.backup.get_upload_state(id_, uploaded_owners_) == UploadState::kPending) {
-    services_.backup.disable_uploads(id_.job_id);
+    services_.backup.mark_behind(id_.job_id);
   }
   if (!own_slices_.empty()) {
     services_.store.mark_replicated(nodes_, own_slices_.back().slice.version());

@@ -24,7 +24,9 @@ class FenceRound {
   // `participants` and `nodes` must outlive the round.
   FenceRound(Services services, const FenceId& id, const IndexSet& participants,
              const IndexSet& nodes);
-  ~FenceRound() { services_.backup.erase_uploads(id_); }
+  ~FenceRound() {
+    if (!keeps_uploads_) services_.backup.erase_uploads(id_);
+  }
 
   // Every local participant has entered. Repeated calls are ignored.
   void cast_enter_vote(const EntryQueue& queue, bool can_stream, bool is_job_preparing);
@@ -89,6 +91,7 @@ class FenceRound {
   bool is_transfer_requested_ = false;
   bool is_awaiting_backup_ = false;  // the root has all copies' votes, and lacks some uploads
   bool is_racing_backup_ = false;    // the table is collected beside the uploads
+  bool keeps_uploads_ = false;       // the stream has succeeded, and may have to repeat them
   bool has_confirmed_ = false;
   bool is_known_to_root_ = false;
   Timer notice_timer_;

@@ -26,6 +26,7 @@ void merge_enter_votes(wire::FenceEnterVoteT& total, const wire::FenceEnterVoteT
   total.max_unreserved_bytes = std::max(total.max_unreserved_bytes, vote.max_unreserved_bytes);
   total.needs_reservation = total.needs_reservation || vote.needs_reservation;
   total.needs_backup = total.needs_backup || vote.needs_backup;
+  total.is_backup_behind = total.is_backup_behind || vote.is_backup_behind;
   total.needs_transfer = total.needs_transfer || vote.needs_transfer ||
                          total.data.size() + vote.data.size() > kMaxInlineBytes;
   if (total.needs_transfer) {

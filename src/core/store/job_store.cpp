@@ -75,6 +75,7 @@ JobStore::~JobStore() {
   budget_->reserved_bytes -= reserved_bytes_;
   budget_->speculative_bytes -= speculative_bytes_;
   budget_->headroom_bytes -= headroom_bytes_;
+  if (has_lent_share_) --budget_->lender_count;
 }
 
 size_t JobStore::get_fixed_bytes(uint32_t rank_count) {
@@ -123,7 +124,13 @@ bool JobStore::map_bytes(size_t byte_count) {
 }
 
 bool JobStore::reserve_bytes(size_t byte_count) {
-  if (byte_count > get_free_bytes() || !map_bytes(byte_count)) return false;
+  const bool needs_lent_share =
+      budget_->lender_count > 0 && segment_->get_overflow_bytes() > 0 &&
+      budget_->reserved_bytes + byte_count > std::min(limit_bytes_, budget_->limit_bytes) / 2;
+  if (byte_count > get_free_bytes() ||
+      (needs_lent_share && !segment_->can_use_overflow(byte_count)) || !map_bytes(byte_count)) {
+    return false;
+  }
   budget_->reserved_bytes += byte_count;
   reserved_bytes_ += byte_count;
   const size_t preallocated_bytes = std::min(byte_count, speculative_bytes_);
@@ -227,10 +234,13 @@ std::optional<size_t> JobStore::allocate_own_record(size_t size) {
   const size_t free_arena_bytes = arena_end_ - arena_offset_;
   const bool needs_new_arena = size > free_arena_bytes && size <= kMaxArenaRecordSize;
   // A local record is in both directories.
-  if (!reserve_bytes(size + 2 * RecordIndex::kMaxBytesPerRecord +
-                     (needs_new_arena ? free_arena_bytes : 0))) {
-    return std::nullopt;
+  const size_t byte_count =
+      size + 2 * RecordIndex::kMaxBytesPerRecord + (needs_new_arena ? free_arena_bytes : 0);
+  if (byte_count > get_free_bytes() && byte_count <= get_free_bytes() + reserved_block_bytes_ &&
+      release_reservations_) {
+    release_reservations_();
   }
+  if (!reserve_bytes(byte_count)) return std::nullopt;
   if (needs_new_arena) {
     arena_offset_ = append_offset_;
     append_offset_ += kArenaSize;

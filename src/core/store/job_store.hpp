@@ -96,6 +96,18 @@ class JobStore {
   // counts once, however many reservations hold it. At most one call per reservation. Returns false
   // at the limit.
   bool reserve_blocks(Reservation& reservation, std::vector<wire::BlockRange> ranges);
+  // release_reservations runs before a put would be refused, because a put takes precedence over
+  // values that no reader has asked for.
+  void set_reservation_releaser(std::function<void()> release_reservations) {
+    release_reservations_ = std::move(release_reservations);
+  }
+  // A table without a reservation can fill the overflow of all of the machine's nodes. Until the
+  // job ends, the second half of this node's share is granted only if the machine has the memory.
+  void mark_share_lent() {
+    if (segment_->get_overflow_bytes() > 0 && !std::exchange(has_lent_share_, true)) {
+      ++budget_->lender_count;
+    }
+  }
   // get_own_bytes() per local rank that has put.
   size_t get_mean_rank_bytes() const {
     return get_own_bytes() / std::max(1U, writer_ranks_.size());
@@ -226,6 +238,7 @@ class JobStore {
   size_t reserved_bytes_ = 0;
   std::map<const Reservation*, std::vector<wire::BlockRange>> reserved_ranges_;  // each is sorted
   size_t reserved_block_bytes_ = 0;  // the part of reserved_bytes_ for their missing blocks
+  std::function<void()> release_reservations_;
   size_t speculative_bytes_ = 0;
   size_t headroom_bytes_ = 0;  // used
   size_t overflow_bytes_ = 0;  // used
@@ -233,6 +246,7 @@ class JobStore {
   IndexSet writer_ranks_;
   LostPuts lost_puts_;
   bool can_bypass_ = true;
+  bool has_lent_share_ = false;
   bool has_open_block_ = false;  // the last local block may still grow
   NodeMap<BlockLog> logs_;
   // All nodes, partitioned by the latest local version that they are known to hold.

@@ -36,6 +36,8 @@ class Segment {
   void set_overflow_bytes(size_t byte_count) { overflow_bytes_ = byte_count; }
   // Whether the machine's stores together leave room for byte_count further bytes of the overflow.
   virtual bool can_use_overflow(size_t /*byte_count*/) const { return true; }
+  // Half of the limit on the machine's stores, which gets leave to puts and fences.
+  virtual size_t get_machine_reserve_bytes() const { return 0; }
   // The mapped prefix of the segment. Earlier results stay valid, and show the same bytes.
   virtual std::span<uint8_t> get_memory() const = 0;
   // Whether `address` is in any result of get_memory().

@@ -14,6 +14,8 @@ struct StoreBudget {
   size_t speculative_bytes = 0;
   // The used headroom of all stores, which is not part of reserved_bytes either.
   size_t headroom_bytes = 0;
+  // The stores for which JobStore::mark_share_lent has had an effect.
+  uint32_t lender_count = 0;
 };
 
 }  // namespace banyan

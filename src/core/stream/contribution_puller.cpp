@@ -19,13 +19,15 @@ constexpr Duration kGraphCheckInterval = std::chrono::milliseconds(250);
 
 ContributionPuller::ContributionPuller(Mesh& mesh, BlockExchange& exchange, BackupClient& backup,
                                        JobStore& store, const StreamPlan& plan,
-                                       SourceSelector select_source)
+                                       SourceSelector select_source,
+                                       std::function<bool(NodeIndex owner)> has_known_copy)
     : mesh_(mesh),
       exchange_(exchange),
       backup_(backup),
       store_(store),
       plan_(plan),
       select_source_(std::move(select_source)),
+      has_known_copy_(std::move(has_known_copy)),
       monitor_(mesh.get_scheduler(), [this] { reroute_pulls(); }),
       max_window_count_(
           std::max<size_t>(2, kStreamWindowBytes / plan.get_mean_contribution_bytes())),
@@ -121,8 +123,11 @@ void ContributionPuller::start_pull(NodeIndex owner, bool is_in_window) {
 
 void ContributionPuller::send_request(NodeIndex owner, Pull& pull) {
   const std::optional<NodeIndex> source = select_source_(owner, monitor_.get_suspects());
-  if (!source || (pull.request && pull.request->peer == source)) return;
+  if (!has_known_copy_(owner) && std::exchange(pull.is_in_window, false)) --window_count_;
+  if (pull.request && pull.request->peer == source) return;
   if (pull.request) monitor_.cancel_request(*pull.request);
+  pull.request.reset();
+  if (!source) return;
   pull.request = monitor_.start_request(*source);
   if (source == kBackupNode) {
     backup_.request_contribution(plan_.id, owner);
@@ -133,6 +138,7 @@ void ContributionPuller::send_request(NodeIndex owner, Pull& pull) {
 
 void ContributionPuller::reroute_pulls() {
   for (auto& [owner, pull] : pulls_) send_request(owner, pull);
+  pull_queued_contributions();
 }
 
 void ContributionPuller::check_graph() {

@@ -23,9 +23,11 @@ class ContributionPuller {
   using SourceSelector =
       std::function<std::optional<NodeIndex>(NodeIndex owner, const IndexSet& suspects)>;
 
-  // `plan` must outlive the puller.
+  // `plan` must outlive the puller. A pull for which has_known_copy is false may never end, and
+  // so takes no space in the window.
   ContributionPuller(Mesh& mesh, BlockExchange& exchange, BackupClient& backup, JobStore& store,
-                     const StreamPlan& plan, SourceSelector select_source);
+                     const StreamPlan& plan, SourceSelector select_source,
+                     std::function<bool(NodeIndex owner)> has_known_copy);
 
   RequestMonitor& get_monitor() { return monitor_; }
   State get_state(NodeIndex owner) const;
@@ -71,6 +73,7 @@ class ContributionPuller {
   JobStore& store_;
   const StreamPlan& plan_;
   SourceSelector select_source_;
+  std::function<bool(NodeIndex)> has_known_copy_;
   RequestMonitor monitor_;
   std::map<NodeIndex, Pull> pulls_;
   std::deque<NodeIndex> queue_;

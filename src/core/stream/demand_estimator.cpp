@@ -35,9 +35,12 @@ void DemandEstimator::handle_sample(const wire::DemandSampleT& sample) {
     case wire::DemandLevel::Pulling:
       ++tally.pulling_count;
       break;
+    case wire::DemandLevel::WithoutBackup:
+      break;
   }
   const bool is_heavy = tally.busy_count >= quorum && 3 * tally.heavy_count >= quorum;
-  const bool needs_table = (is_heavy && !tally.has_estimate) || tally.pulling_count >= quorum;
+  const bool needs_table = (is_heavy && !tally.has_estimate) || tally.pulling_count >= quorum ||
+                           sample.level == wire::DemandLevel::WithoutBackup;
   const bool is_light = !tally.has_estimate && 3 * tally.light_count > 2 * quorum;
   if (tally.needs_table || (!needs_table && !is_light)) return;
   tally.has_estimate = true;

@@ -19,6 +19,11 @@ constexpr size_t kCacheCheckBytes = size_t{1} << 20;
 // A longer time without a chunk shows a paused peer, and not the speed of the network.
 constexpr Duration kMaxCountedCopyGap = std::chrono::milliseconds(250);
 
+constexpr Duration kLossCheckInterval = std::chrono::milliseconds(250);
+constexpr uint32_t kChecksPerBackupRequest = 4;
+constexpr uint32_t kLateCheckCount = BackupLink::kLateTimeout / kLossCheckInterval;
+constexpr uint32_t kLossCheckCount = BackupLink::kSilenceTimeout / kLossCheckInterval;
+
 Channel select_fetch_channel(BlockExchange& exchange, const StreamPlan& plan) {
   const Channel channel = exchange.select_channel(plan.id.job_id, plan.nodes);
   return channel == Channel::kBulk ? Channel::kFetch : channel;
@@ -34,12 +39,14 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
       layout_(std::move(layout)),
       fetcher_(mesh_, services_.store, plan_.id, select_fetch_channel(services_.exchange, plan_),
                get_mean_rank_bytes(), plan_.table_bytes, layout_->routes.count_hops(), *this),
-      puller_(mesh_, services_.exchange, services_.backup, services_.store, plan_,
-              [this](NodeIndex owner, const IndexSet& suspects) {
-                // Relays would store a second copy of a table that only this node needs.
-                const bool is_direct = puller_.is_pulling_table() && !do_all_need_table_;
-                return select_owner_source(owner, is_direct, suspects);
-              }),
+      puller_(
+          mesh_, services_.exchange, services_.backup, services_.store, plan_,
+          [this](NodeIndex owner, const IndexSet& suspects) {
+            // Relays would store a second copy of a table that only this node needs.
+            const bool is_direct = puller_.is_pulling_table() && !do_all_need_table_;
+            return select_owner_source(owner, is_direct, suspects);
+          },
+          [this](NodeIndex owner) { return has_known_copy(owner); }),
       scan_detector_(services_.job.map.get_rank_count(),
                      1 + kMaxReadAheadBytes / (get_mean_rank_bytes() + sizeof(IndexRange)),
                      [this](Rank rank) { return is_missing(rank); }),
@@ -52,8 +59,16 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
                  services_.exchange.open_channels(plan_.id.job_id, plan_.nodes,
                                                   plan_.get_mean_contribution_bytes());
                }}),
+      repairer_(services_.tree, services_.exchange, services_.backup, plan_, *layout_,
+                [this] {
+                  return plan_.can_store_table ||
+                         can_cache_bytes(plan_.get_mean_contribution_bytes());
+                }),
+      deferred_completions_(mesh_.get_scheduler()),
+      loss_timer_(mesh_.get_scheduler()),
       start_time_(mesh_.get_scheduler().get_time()),
       last_chunk_time_(start_time_) {
+  if (!plan_.can_store_table) services_.store.mark_share_lent();
   update_local_relays();
   for (const auto& [owner, source] : layout_->copies) {
     if (plan_.owners.contains(owner) && !services_.exchange.holds_contribution(plan_.id, owner)) {
@@ -105,6 +120,7 @@ void FenceStream::handle_success() {
   for (const IndexRange ranks : missing_ranks.get_ranges()) services_.store.set_stale(ranks, true);
   update_background();
   handle_transfer_state();
+  repairer_.handle_success();
   handle_deaths();
   reroute_requests();  // a relay's requests may now use the backup
 }
@@ -126,7 +142,7 @@ void FenceStream::handle_estimate(const wire::DemandEstimateT& estimate) {
 
 void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion) {
   if (const RecordCopies copies = fetcher_.find_recent_copy(rank); !copies.empty()) {
-    completion(copies);
+    deferred_completions_.add_completion(std::move(completion), copies);
     return;
   }
   const ScanDetector::ReadAhead read_ahead = scan_detector_.record_miss(reader, rank);
@@ -141,7 +157,7 @@ void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion)
     if (is_missing(rank)) {
       start_fetch(rank, read_ahead, completion);
     } else {
-      completion({});
+      deferred_completions_.add_completion(completion);
     }
   });
 }
@@ -163,6 +179,7 @@ void FenceStream::start_fetch(Rank rank, const ScanDetector::ReadAhead& read_ahe
   }
   if (puller_.get_state(owner) == State::kRequested) priority = Priority::kNone;
   fetcher_.fetch_records(rank, std::move(completion), priority);
+  schedule_loss_check();
   update_puller();
   update_background();
 }
@@ -175,12 +192,13 @@ bool FenceStream::pull_table() {
       puller_.queue_contribution(owner);
     }
   }
-  return missing_owners_.empty();
+  return repairer_.get_unheld_owners().contains(missing_owners_);
 }
 
 void FenceStream::release_table() {
   if (!std::exchange(plan_.can_store_table, false)) return;
   services_.exchange.release_reservation(plan_.id);
+  services_.store.mark_share_lent();
   fetcher_.request_awaited_records();
   if (has_succeeded_) update_background();
 }
@@ -284,6 +302,7 @@ void FenceStream::handle_contribution(NodeIndex owner) {
   if (has_succeeded_) {
     services_.exchange.publish_contribution(plan_.id, owner);
     services_.on_ranks_published(ranks);
+    repairer_.handle_contribution(owner);
     update_background();
   }
   puller_.handle_contribution(owner);
@@ -311,7 +330,8 @@ void FenceStream::set_background_state(BackgroundState state) {
 }
 
 // Nothing can be evicted, because a get returns a pointer into the store. So records that no reader
-// waits for leave half of the store, and half of the machine's stores, to those that one does.
+// waits for leave half of the store, and half of what gets may take of the machine's stores, to
+// those that one does.
 bool FenceStream::can_cache_bytes(size_t byte_count) const {
   const JobStore& store = services_.store;
   if (plan_.can_store_table) return byte_count <= store.get_free_headroom_bytes();
@@ -322,7 +342,9 @@ bool FenceStream::can_cache_bytes(size_t byte_count) const {
     return false;
   }
   if (overflow_bytes > 0 && byte_count > cacheable_bytes_) {
-    const size_t kept_bytes = (store.get_limit_bytes() + overflow_bytes) / 2;
+    const size_t kept_bytes =
+        segment.get_machine_reserve_bytes() +
+        std::min(segment.get_machine_reserve_bytes(), store.get_limit_bytes() + overflow_bytes) / 2;
     if (!segment.can_use_overflow(kept_bytes + byte_count + kCacheCheckBytes)) return false;
     cacheable_bytes_ = byte_count + kCacheCheckBytes;
   }
@@ -331,12 +353,17 @@ bool FenceStream::can_cache_bytes(size_t byte_count) const {
 }
 
 // A reservation already counts these records against the limit. Without one they leave half of the
-// limit to later puts and fences.
+// limit, and of the machine's, to later puts and fences.
 std::optional<RecordRun> FenceStream::allocate_records(size_t size, uint32_t record_count) {
   JobStore& store = services_.store;
   if (plan_.can_store_table) return store.allocate_headroom_records(size, record_count);
   const size_t byte_count = JobStore::get_charged_bytes(size, record_count);
   if (!store.leaves_half_of_limit(byte_count)) {
+    const Segment& segment = store.get_segment();
+    if (store.can_bypass() &&
+        !segment.can_use_overflow(segment.get_machine_reserve_bytes() + byte_count)) {
+      return std::nullopt;
+    }
     const std::optional<RecordRun> run = store.allocate_overflow_records(size, record_count);
     if (run || store.can_bypass()) return run;
   }
@@ -368,6 +395,17 @@ void FenceStream::request_backup_records(Rank rank) {
   services_.backup.request_records(plan_.id, services_.job.map.get_node(rank), rank);
 }
 
+std::optional<NodeIndex> FenceStream::get_nearest_holder(NodeIndex owner) {
+  std::optional<NodeIndex>& holder = nearest_holders_[layout_->routes.find_gateway(owner)];
+  if (!holder) holder = find_nearest_holder(owner);
+  return holder;
+}
+
+bool FenceStream::can_use_backup(NodeIndex owner) const {
+  return has_succeeded_ && plan_.has_backup && !backup_misses_.contains(owner) &&
+         services_.backup.get_state(plan_.id.job_id) == BackupState::kInUse;
+}
+
 std::optional<NodeIndex> FenceStream::select_owner_source(NodeIndex owner, bool is_direct,
                                                           const IndexSet& suspects) {
   // Without deaths every owner has a holder, and only the relay needs to know which.
@@ -375,28 +413,25 @@ std::optional<NodeIndex> FenceStream::select_owner_source(NodeIndex owner, bool 
       !suspects.contains(local_relays_.front())) {
     return local_relays_.front();
   }
-  std::optional<NodeIndex>& holder = nearest_holders_[layout_->routes.find_gateway(owner)];
-  if (!holder) holder = find_nearest_holder(owner);
-  const auto can_use_backup = [this] {
-    return has_succeeded_ && plan_.has_backup && services_.backup.can_read(plan_.id.job_id);
-  };
+  const std::optional<NodeIndex> holder = get_nearest_holder(owner);
   if (!holder) {
-    if (can_use_backup()) return kBackupNode;
-    if (has_succeeded_) report_lost_values(owner);
-    return std::nullopt;
+    if (can_use_backup(owner)) return kBackupNode;
+    if (!has_succeeded_ || !plan_.has_backup) return std::nullopt;
+    const NodeIndex substitute = repairer_.select_substitute(owner);
+    return substitute == mesh_.get_self() ? std::nullopt : std::optional(substitute);
   }
   if (!is_direct) {
     for (const NodeIndex relay : local_relays_) {
       if (!suspects.contains(relay)) return relay;
     }
     // One link, instead of one to each of the gateway's neighbours.
-    if (local_relays_.size() == kLocalRelayCount && can_use_backup() &&
+    if (local_relays_.size() == kLocalRelayCount && can_use_backup(owner) &&
         !suspects.contains(kBackupNode)) {
       return kBackupNode;
     }
   }
   const NodeIndex node = select_node(owner, *holder, is_direct, suspects);
-  if (suspects.empty() || !can_use_backup()) return node;
+  if (suspects.empty() || !can_use_backup(owner)) return node;
   const bool is_hedged_in_mass_failure = node != select_node(owner, *holder, is_direct, {}) &&
                                          !suspects.contains(kBackupNode) &&
                                          is_mass_failure(suspects);
@@ -439,14 +474,58 @@ void FenceStream::handle_deaths() {
   if (!has_succeeded_ || dead_node_count == dead_node_count_) return;
   dead_node_count_ = dead_node_count;
   services_.exchange.exclude_dead_nodes(plan_.id);
+  backup_misses_ = {};
+  repairer_.handle_deaths();
   reroute_requests();
+  schedule_loss_check();
+}
+
+void FenceStream::handle_backup_state() {
+  if (!has_succeeded_) return;
+  repairer_.handle_backup_state();
+  reroute_requests();
+}
+
+void FenceStream::handle_backup_miss(const IndexSet& owners) {
+  repairer_.handle_backup_miss(owners);
+  if (backup_misses_.contains(owners)) return;
+  backup_misses_ |= owners;
+  reroute_requests();
+}
+
+void FenceStream::schedule_loss_check() {
+  if (dead_node_count_ < kHolderCount || !fetcher_.has_waiting_readers()) return;
+  loss_timer_.start_unless_pending(kLossCheckInterval, [this] { check_awaited_ranks(); });
+}
+
+// A value is lost once a reader has waited for kSilenceTimeout without a live holder, if the backup
+// was late or lacked it for the second half of that time, in which the substitute was asked.
+void FenceStream::check_awaited_ranks() {
+  const auto earlier_counts = std::exchange(loss_check_counts_, {});
+  for (const RecordFetcher::AwaitedRank& awaited : fetcher_.list_awaited_ranks()) {
+    const NodeIndex owner = services_.job.map.get_node(awaited.rank);
+    if (get_nearest_holder(owner)) continue;
+    const auto earlier = earlier_counts.find(awaited);
+    uint32_t count = 1 + (earlier == earlier_counts.end() ? 0 : earlier->second);
+    if (can_use_backup(owner)) count = std::min(count, kLateCheckCount);
+    loss_check_counts_[awaited] = count;
+    if (count == kLossCheckCount) report_lost_values(owner);
+    // An upload may have been on its way.
+    if (count % kChecksPerBackupRequest == 0 && backup_misses_.contains(owner)) {
+      request_backup_records(awaited.rank);
+    }
+  }
+  schedule_loss_check();
 }
 
 void FenceStream::report_lost_values(NodeIndex owner) {
   if (std::exchange(has_reported_loss_, true)) return;
-  const std::string reason = fmt::format(
-      "every copy of the values of node {} was lost{}", owner,
-      plan_.has_backup ? ", and the backup on the launcher's host does not answer" : "");
+  std::string reason = fmt::format("every copy of the values of node {} was lost", owner);
+  if (backup_misses_.contains(owner)) {
+    reason += " before the replaced backup on the launcher's host had received them";
+  } else if (plan_.has_backup) {
+    reason += ", and the backup on the launcher's host does not answer";
+  }
   services_.tree.reporter.send_report(make_frame(wire::AbortJobT{
       .job_id = plan_.id.job_id, .exit_status = kLaunchFailureStatus, .reason = reason}));
 }

@@ -9,18 +9,21 @@
 //                       If a sample of the readers needs the table (DemandSampler), all nodes
 //                       exchange it over the transfer graph
 //   after a silence     requests go to a second node of the group, around a silent relay or to
-//   other
-//                       holders, and to the backup if those are silent too
+//                       other holders, and to the backup if those are silent too
+//   after a death       StreamRepairer restores the lost copies. Only a get that waits for a value
+//                       without any copy ends the job
 //
-// The data is durable at the success, and never repaired. A stream lasts as long as its job.
+// The data is durable at the success. A stream lasts as long as its job.
 #pragma once
 
 #include "core/control/control_tree.hpp"
+#include "core/store/deferred_completions.hpp"
 #include "core/stream/contribution_puller.hpp"
 #include "core/stream/demand_sampler.hpp"
 #include "core/stream/record_fetcher.hpp"
 #include "core/stream/scan_detector.hpp"
 #include "core/stream/stream_layout.hpp"
+#include "core/stream/stream_repairer.hpp"
 #include "core/transfer/block_exchange.hpp"
 
 namespace banyan {
@@ -42,6 +45,11 @@ class FenceStream : private RecordFetcher::Stream {
   // The transfer's background must be stopped, and the copies of `layout` requested.
   FenceStream(Services services, StreamPlan plan, std::shared_ptr<const StreamLayout> layout);
 
+  bool has_succeeded() const { return has_succeeded_; }
+  // Unless any death ends the job, a stream lacks a backup only if no voter had used libbanyan.
+  bool may_have_libbanyan_records() const {
+    return plan_.has_backup || services_.job.spec.failure_policy == wire::FailurePolicy::Abort;
+  }
   bool holds_copies() const { return pending_copies_.empty(); }
   // The time in which the copies arrived, without the pauses of their sources.
   Duration get_copy_time() const { return copy_time_; }
@@ -49,17 +57,15 @@ class FenceStream : private RecordFetcher::Stream {
   bool is_missing(Rank rank) const;
   // `ranks` belong to one node.
   IndexSet select_missing_ranks(const IndexSet& ranks) const;
-  // `rank` must be missing. `completion` may run inline.
+  // `rank` must be missing. `completion` never runs inline.
   void fetch_rank(Rank reader, Rank rank, FetchCompletion completion);
   // Ignores the ranks that are not missing.
   void prefetch_ranks(const IndexSet& ranks) { load_ranks(ranks, /*is_dense=*/false); }
   // Pulls every missing contribution, unless the backup has them or the store has no space
-  // reserved. Returns whether that is done.
+  // reserved. Returns whether that is done for all that have a live holder.
   bool pull_table();
   // Releases the space of the missing contributions. Gets then fetch only single ranks' records.
   void release_table();
-  // Repeats the requests whose source has changed.
-  void reroute_requests();
 
   // Runs the transfer graph until the success, if the store has space reserved.
   void start_collection();
@@ -73,6 +79,8 @@ class FenceStream : private RecordFetcher::Stream {
   void handle_chunk(NodeIndex sender);
   void handle_transfer_state();
   void handle_deaths();
+  void handle_backup_state();
+  void handle_backup_miss(const IndexSet& owners);
   void handle_batch(NodeIndex sender, const wire::RecordBatchT& batch, ByteSpan payload);
 
  private:
@@ -90,6 +98,13 @@ class FenceStream : private RecordFetcher::Stream {
   // Prefers a holder for which is_avoided is false.
   std::optional<NodeIndex> find_nearest_holder(
       NodeIndex owner, const std::function<bool(NodeIndex)>& is_avoided = {}) const;
+  // The same, from a cache.
+  std::optional<NodeIndex> get_nearest_holder(NodeIndex owner);
+  bool can_use_backup(NodeIndex owner) const;
+  // Whether a live holder or the backup will answer a request.
+  bool has_known_copy(NodeIndex owner) {
+    return dead_node_count_ < kHolderCount || get_nearest_holder(owner) || can_use_backup(owner);
+  }
   std::optional<NodeIndex> select_owner_source(NodeIndex owner, bool is_direct,
                                                const IndexSet& suspects);
   // `holder` is the nearest live one.
@@ -98,6 +113,10 @@ class FenceStream : private RecordFetcher::Stream {
   bool is_mass_failure(const IndexSet& suspects);
   void start_relaying();
   void update_local_relays();
+  // Repeats the requests whose source has changed.
+  void reroute_requests();
+  void schedule_loss_check();
+  void check_awaited_ranks();
   void report_lost_values(NodeIndex owner);
   bool is_streamed_rank(Rank rank) const;
   size_t get_mean_rank_bytes() const;
@@ -120,6 +139,12 @@ class FenceStream : private RecordFetcher::Stream {
   ScanDetector scan_detector_;
   DemandMeter demand_meter_;
   DemandSampler demand_sampler_;
+  StreamRepairer repairer_;
+  DeferredCompletions deferred_completions_;
+  IndexSet backup_misses_;  // the owners that the backup has lacked since the last death
+  // The runs of loss_timer_ for which readers have waited without progress or a live holder.
+  std::map<RecordFetcher::AwaitedRank, uint32_t> loss_check_counts_;
+  Timer loss_timer_;
   NodeMap<uint32_t> demand_counts_;  // of loaded ranks, by owner
   IndexSet missing_owners_;
   IndexSet pending_copies_;                            // by owner

@@ -42,6 +42,14 @@ IndexSet RecordFetcher::get_cached_ranks() const {
   return IndexSet::from_ranges(std::move(ranges));
 }
 
+std::vector<RecordFetcher::AwaitedRank> RecordFetcher::list_awaited_ranks() const {
+  std::vector<AwaitedRank> ranks;
+  for (const auto& [rank, fetch] : fetches_) {
+    if (!fetch.completions.empty()) ranks.push_back({rank, fetch.received_bytes});
+  }
+  return ranks;
+}
+
 RecordFetcher::Fetch& RecordFetcher::find_or_add_fetch(Rank rank) {
   if (const auto entry = fetches_.find(rank); entry != fetches_.end()) return entry->second;
   if (spare_fetches_.empty()) return fetches_[rank];

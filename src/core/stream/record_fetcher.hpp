@@ -50,6 +50,13 @@ class RecordFetcher {
     kNone,     // the records are arriving in bulk
   };
 
+  struct AwaitedRank {
+    Rank rank = 0;
+    size_t received_bytes = 0;
+
+    auto operator<=>(const AwaitedRank&) const = default;
+  };
+
   // A rank's records have about mean_rank_bytes, and at most table_bytes. hop_count is
   // FetchRoutes::count_hops.
   RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Channel channel,
@@ -60,6 +67,8 @@ class RecordFetcher {
   IndexSet get_cached_ranks() const;
   RecordCopies find_recent_copy(Rank rank) { return bypass_buffer_.find_complete_copy(rank); }
   bool has_waiting_readers() const { return reader_count_ > 0; }
+  // Those for which a local reader waits.
+  std::vector<AwaitedRank> list_awaited_ranks() const;
   // This node must lack the records. `completion` never runs inline.
   void fetch_records(Rank rank, FetchCompletion completion, Priority priority);
   // Fetches the records within a window, unless they have arrived by then or the store is too full.

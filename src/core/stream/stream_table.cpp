@@ -101,10 +101,11 @@ void StreamTable::erase_job_streams(JobId job_id) {
   const auto streams = get_job_streams(job_id);
   streams_.erase(streams.begin(), streams.end());
   are_deaths_fatal_.erase(job_id);
+  deferred_completions_.erase(job_id);
 }
 
-void StreamTable::reroute_requests(JobId job_id) {
-  for (auto& [id, stream] : get_job_streams(job_id)) stream.reroute_requests();
+void StreamTable::handle_backup_state(JobId job_id) {
+  for (auto& [id, stream] : get_job_streams(job_id)) stream.handle_backup_state();
 }
 
 bool StreamTable::pull_tables(JobId job_id) {
@@ -117,6 +118,12 @@ void StreamTable::release_tables(JobId job_id) {
   for (auto& [id, stream] : get_job_streams(job_id)) stream.release_table();
 }
 
+void StreamTable::release_decided_tables(JobId job_id) {
+  for (auto& [id, stream] : get_job_streams(job_id)) {
+    if (stream.has_succeeded()) stream.release_table();
+  }
+}
+
 void StreamTable::prefetch_ranks(JobId job_id, const IndexSet& ranks) {
   for (auto& [id, stream] : get_job_streams(job_id)) stream.prefetch_ranks(ranks);
 }
@@ -126,19 +133,34 @@ size_t StreamTable::count_lacking_streams(JobId job_id, Rank rank) {
                                [&](const auto& entry) { return entry.second.is_missing(rank); });
 }
 
-void StreamTable::fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion) {
+void StreamTable::fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion,
+                             RankInterface interface) {
   struct Join {
     FetchCompletion completion;
     size_t pending_count;
     RecordCopies copies;
   };
-  const size_t stream_count = count_lacking_streams(job_id, rank);
+  const auto is_needed = [&](const FenceStream& stream) {
+    return interface != RankInterface::kLibbanyan || stream.may_have_libbanyan_records();
+  };
+  const auto is_lacking = [&](const auto& entry) {
+    return is_needed(entry.second) && entry.second.is_missing(rank);
+  };
+  size_t stream_count = 0;
+  for (auto& [id, stream] : get_job_streams(job_id)) {
+    if (!stream.is_missing(rank)) continue;
+    if (is_needed(stream)) {
+      ++stream_count;
+    } else {
+      stream.prefetch_ranks(IndexSet({rank, rank + 1}));  // until then, each get asks the daemon
+    }
+  }
   if (stream_count == 0) {
-    completion({});
+    deferred_completions_.try_emplace(job_id, tree_.mesh.get_scheduler())
+        .first->second.add_completion(std::move(completion));
     return;
   }
   if (stream_count == 1) {
-    const auto is_lacking = [&](const auto& entry) { return entry.second.is_missing(rank); };
     std::ranges::find_if(get_job_streams(job_id), is_lacking)
         ->second.fetch_rank(reader, rank, std::move(completion));
     return;
@@ -148,8 +170,8 @@ void StreamTable::fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompleti
     join->copies.add_copies(copies);
     if (--join->pending_count == 0) join->completion(join->copies);
   };
-  for (auto& [id, stream] : get_job_streams(job_id)) {
-    if (stream.is_missing(rank)) stream.fetch_rank(reader, rank, complete_part);
+  for (auto& entry : get_job_streams(job_id)) {
+    if (is_lacking(entry)) entry.second.fetch_rank(reader, rank, complete_part);
   }
 }
 

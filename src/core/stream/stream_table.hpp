@@ -32,13 +32,16 @@ class StreamTable {
   void erase_stream(const FenceId& id) { streams_.erase(id); }
   void erase_job_streams(JobId job_id);
   // The calls of FenceStream, for all streams of the job.
-  void reroute_requests(JobId job_id);
+  void handle_backup_state(JobId job_id);
   bool pull_tables(JobId job_id);
   void release_tables(JobId job_id);
+  // The same, only for the fences that have succeeded.
+  void release_decided_tables(JobId job_id);
 
-  // Completes, possibly inline, once the store or the completion's copies have the records of
-  // `rank` that the streams lack now.
-  void fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion);
+  // Completes, never inline, once the store or the completion's copies have the records of
+  // `rank` that the streams lack now, as far as `interface` can read them.
+  void fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion,
+                  RankInterface interface);
   void prefetch_ranks(JobId job_id, const IndexSet& ranks);
   // Whether any death ends the job.
   bool are_deaths_fatal(const Job& job) const;
@@ -58,6 +61,7 @@ class StreamTable {
   BlockExchange& exchange_;
   BackupClient& backup_;
   StreamMap streams_;
+  std::map<JobId, DeferredCompletions> deferred_completions_;
   std::map<JobId, bool> are_deaths_fatal_;  // whatever the failure policy; absent means false
   std::shared_ptr<const StreamLayout> last_layout_;
 };

@@ -2,6 +2,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include <asio/ip/tcp.hpp>
 #include <csignal>
 
 #include "core/backup/backup_server.hpp"
@@ -28,7 +29,7 @@ constexpr size_t kUnauthenticatedStageCount = 8;
 // The stores of nodes on the same machine may take the other two thirds.
 size_t get_backup_limit_bytes() { return os::get_memory_limit_bytes() / 3; }
 
-// After a mass failure each node may have a link.
+// After a mass failure each node may have a link, which its jobs share.
 bool has_descriptors_for_nodes(uint32_t node_count) {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
@@ -36,17 +37,36 @@ bool has_descriptors_for_nodes(uint32_t node_count) {
          node_count + kUnauthenticatedStageCount * net::get_unauthenticated_limit();
 }
 
+// Any number of launchers may start backups, so each checks this once it listens. A socket that is
+// bound with SO_REUSEADDR and does not listen keeps no other process from the port.
+bool leaves_spare_ports(asio::io_context& context, const wire::BackupTicketT& ticket) {
+  if (ticket.first_port == 0) return true;
+  uint32_t free_count = 0;
+  for (uint32_t port = ticket.first_port;
+       port <= ticket.last_port && free_count < ticket.spare_port_count; ++port) {
+    asio::ip::tcp::acceptor acceptor(context, asio::ip::tcp::v4());
+    acceptor.set_option(asio::socket_base::reuse_address(true));
+    asio::error_code error;
+    acceptor.bind({asio::ip::tcp::v4(), static_cast<uint16_t>(port)}, error);
+    if (!error) ++free_count;
+  }
+  return free_count == ticket.spare_port_count;
+}
+
 void serve_nodes(const wire::BackupTicketT& ticket) {
   asio::io_context context{1};
   net::AsioScheduler scheduler(context);
-  const uint64_t incarnation = os::generate_random_id();
-  net::Network network(context, context,
-                       net::NetworkOptions{.key = ticket.key,
-                                           .incarnation = incarnation,
-                                           .interface = ticket.interface,
-                                           .first_port = ticket.first_port,
-                                           .last_port = ticket.last_port,
-                                           .receives_bursts = true});
+  const bool is_replacement = ticket.port != 0;
+  const uint64_t incarnation = is_replacement ? ticket.incarnation : os::generate_random_id();
+  net::Network network(
+      context, context,
+      net::NetworkOptions{.key = ticket.key,
+                          .incarnation = incarnation,
+                          .interface = ticket.interface,
+                          .first_port = is_replacement ? ticket.port : ticket.first_port,
+                          .last_port = is_replacement ? ticket.port : ticket.last_port,
+                          .receives_bursts = true});
+  if (!leaves_spare_ports(context, ticket)) return;
   BackupServer server(scheduler, network.get_transport(net::Service::kMesh), create_private_segment,
                       get_backup_limit_bytes());
   wire::BackupLocationT location;

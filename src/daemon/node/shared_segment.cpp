@@ -107,6 +107,10 @@ bool SharedSegment::can_use_overflow(size_t byte_count) const {
          info.sharedram * info.mem_unit + byte_count <= get_machine_store_limit_bytes();
 }
 
+size_t SharedSegment::get_machine_reserve_bytes() const {
+  return get_machine_store_limit_bytes() / 2;
+}
+
 void SharedSegment::expect_readers(uint32_t reader_count) {
   if (read_only_descriptor_ && reader_count <= kMaxSmallFolioReaderCount) {
     page_size_policy_.start_with_small_pages();

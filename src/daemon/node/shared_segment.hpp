@@ -26,6 +26,7 @@ class SharedSegment final : public Segment {
   bool map_prefix(size_t size) override;
   void write_bytes(size_t offset, ByteSpan bytes) override;
   bool can_use_overflow(size_t byte_count) const override;
+  size_t get_machine_reserve_bytes() const override;
   void expect_readers(uint32_t reader_count) override;
   void expect_writes(size_t begin_offset, size_t end_offset) override;
   bool preallocate_extent(size_t end_offset) override;

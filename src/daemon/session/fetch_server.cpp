@@ -45,14 +45,16 @@ FetchServer::FetchServer(Scheduler& scheduler, FenceParticipant& fence, const Jo
 template <typename Handler>
 void FetchServer::start_fetch(Rank reader, Rank owner, Handler on_fetched) {
   ++pending_count_;
-  fence_.fetch_rank(job_id_, reader, owner,
-                    [weak_self = weak_from_this(), start_time = scheduler_.get_time(),
-                     on_fetched = std::move(on_fetched)](const RecordCopies& copies) {
-                      const auto self = weak_self.lock();
-                      if (!self) return;
-                      self->record_completion(start_time);
-                      on_fetched(*self, copies);
-                    });
+  fence_.fetch_rank(
+      job_id_, reader, owner,
+      [weak_self = weak_from_this(), start_time = scheduler_.get_time(),
+       on_fetched = std::move(on_fetched)](const RecordCopies& copies) {
+        const auto self = weak_self.lock();
+        if (!self) return;
+        self->record_completion(start_time);
+        on_fetched(*self, copies);
+      },
+      RankInterface::kLibbanyan);
 }
 
 void FetchServer::record_completion(TimePoint start_time) {

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The members of an ensemble enter their fences together. The backup allocates each member's table ahead of its
 # arrival, and charges none of that to its limit, which is a third of the 192 MiB that the launcher's cgroup shows.
 . "$(dirname "$0")/../support/namespaces.sh"

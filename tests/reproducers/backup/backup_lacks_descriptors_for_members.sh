@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # 12 members share the 128 nodes of a resident tree. The launcher may open 1,024 files, which passes the backup's check
 # of one descriptor per node. But each node connects once per member, so after a loss of nodes it cannot accept all readers.
 . "$(dirname "$0")/../support/namespaces.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A resident tree's port range has a port for each node, the root, a successor, and the one more that a backup needs.
 # Each of two attached jobs starts a backup, which takes a port. When the root freezes, no successor can listen.
 . "$(dirname "$0")/../support/namespaces.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # After a loss of all holders of some values, 96 survivors read one each from the backup, through a router port of 10 Mbit/s
 # with a queue of 50 ms. The backup answers all at once, so some connections stall in TCP's backoff, and their nodes end the
 # job while the backup sends at the link's rate. The control has the same link, and loses as many nodes, but contiguous ones.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Default options. After PMI_Finalize, every fourth node freezes just before the ranks call banyan_init. The survivors only
 # shrink, but their daemons pull the PMI table, which has no backup, and end the job. The control collects that table.
 . "$(dirname "$0")/../support/namespaces.sh"

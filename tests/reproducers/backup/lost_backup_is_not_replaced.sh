@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # After a default fence the backup process is killed. 30 s later every fourth of 64 nodes is killed.
 # The survivors must read every fenced value. CONTROL=1 leaves the backup running.
 . "$(dirname "$0")/../support/namespaces.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A program's PMI table streams without a backup, and does not fit a store. After PMI_Finalize the program fences libbanyan
 # values, which the backup does receive. After a loss of every fourth node, gets of those values end the job.
 . "$(dirname "$0")/../support/namespaces.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # No fault and no option. After a default fence over 256 nodes, each rank gets one key with PMIX_RANK_UNDEF.
 # Some daemons overflow their stacks. The control names the key's owner. Requires libpmix's development files.
 . "$(dirname "$0")/../support/namespaces.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # 64 nodes share a machine. Gets of a streamed table fill the other nodes' shares, up to two thirds of the machine's memory.
 # Each node still accepts puts up to its own share, so the stores together exceed the two thirds.
 . "$(dirname "$0")/../support/namespaces.sh"
@@ -7,7 +6,7 @@ compile_program gets_then_puts
 # The daemons count the machine's other shared memory too, so the limit must be large beside it.
 other_bytes=$(awk '/^Shmem:/ {printf "%.0f", $2 * 1024}' /proc/meminfo)
 memory_bytes=$(((3 << 30) + 4 * other_bytes))
-[ $memory_bytes -le $((24 << 30)) ] || { echo "the machine has too much shared memory in use"; exit 2; }
+[ $memory_bytes -le $((12 << 30)) ] || memory_bytes=$((12 << 30))
 mount -t tmpfs tmpfs /sys/fs/cgroup && mkdir /sys/fs/cgroup/memory || exit 2
 echo $memory_bytes | tee /sys/fs/cgroup/memory.max >/sys/fs/cgroup/memory/memory.limit_in_bytes
 limit_bytes=$((memory_bytes / 3 * 2)); node_limit_bytes=$((limit_bytes / 64))

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The backup and every fourth node are lost. The survivors get only each other's values, and every get succeeds.
 # 8 s later the job is ended for the dead ranks' values, which only the daemons' read-ahead has requested.
 . "$(dirname "$0")/../support/namespaces.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The backup is paused for 10 s while a second default fence waits for a late rank. It then runs again, with all
 # values of the first fence. A later loss of every fourth node ends the job, because no node asks the backup.
 . "$(dirname "$0")/../support/namespaces.sh"

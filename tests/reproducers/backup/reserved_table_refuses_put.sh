@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With --fence-data stream, a first table of 9.6 MB reserves nearly all of a 10 MiB store, which holds only a quarter of it.
 # A later put of 1.5 MB is refused, although every node's copies fit. The control has a smaller store of 8 MiB, and succeeds.
 . "$(dirname "$0")/../support/namespaces.sh"

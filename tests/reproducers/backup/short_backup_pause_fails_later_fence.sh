@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The backup is paused for at most 3 s during a default fence, which then collects. Long after it has resumed, a second
 # table fails the fence. That table exceeds a node's share of 32 MiB, but fits the machine's 2 GiB, and streams in the control.
 . "$(dirname "$0")/../support/namespaces.sh"

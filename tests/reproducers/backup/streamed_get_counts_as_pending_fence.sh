@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A thread waits in a streamed get, whose holders are paused for 1.5 s. The rank's 1,024th pending fence is refused meanwhile.
 . "$(dirname "$0")/../support/namespaces.sh"
 compile_program fence_beside_get -pthread

@@ -2,7 +2,9 @@
 
 import fcntl
 import json
+import re
 import signal
+import subprocess
 
 import psutil
 import pytest
@@ -12,6 +14,7 @@ from test_store_limit import make_cgroup_prefix
 GATED_READER = BUILD_DIRECTORY / "tests/programs/gated_reader"
 NODE_COUNT = 32
 VALUE_SIZE = 100_000
+TABLE_SIZE = NODE_COUNT * VALUE_SIZE
 # These include all 16 holders of half of the values.
 LOST_NODES = range(1, NODE_COUNT, 2)
 JOB_OPTIONS = ("--ppn", 1, "--fence-data", "stream", "--on-failure", "continue")
@@ -32,6 +35,14 @@ def make_command(gate):
 
 def list_backups(job):
     return [child for child in job.find_launcher().children() if child.name() == "banyan-backup"]
+
+
+def count_received_bytes(backup):
+    """Over its TCP connections, without what it has not read."""
+    command = ["ss", "--no-header", "--oneline", "--tcp", "--info", "--processes", "--numeric"]
+    lines = subprocess.check_output(command, text=True).splitlines()
+    rows = [line for line in lines if f"pid={backup.pid}," in line and line.split()[1] == "0"]
+    return sum(int(count) for row in rows for count in re.findall(r"bytes_received:(\d+)", row))
 
 
 def wait_for_backups(job):
@@ -114,6 +125,19 @@ def test_loss_of_the_backup_alone_ends_no_job(banyan, gate):
     backup.kill()
     gate.close()
     job.wait_for_output("read", NODE_COUNT)
+    terminate_job(job)
+
+
+def test_each_replaced_backup_serves_every_value(banyan, gate):
+    # No store has the space to collect the table.
+    job = banyan.start_job(*COLD_OPTIONS, "--store-limit=2500K", *make_command(gate))
+    (backup,) = wait_for_backups(job)
+    for _ in range(3):
+        backup.kill()
+        wait_until(lambda old=backup: list_backups(job) not in ([], [old]), "it is replaced")
+        (backup,) = list_backups(job)
+        wait_until(lambda new=backup: count_received_bytes(new) > TABLE_SIZE, "it has the table")
+    check_survivors_read_every_value(job.read_stdout, gate)
     terminate_job(job)
 
 

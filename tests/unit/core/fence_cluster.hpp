@@ -74,9 +74,9 @@ class FenceCluster : public SimulatedMeshCluster {
   JobStore& get_job_store(Rank rank) { return *get_node(rank).store.find_job_store(kJobId); }
   size_t get_reserved_bytes(Rank rank) { return get_job_store(rank).get_reserved_bytes(); }
 
+  HeapSegment& get_heap_segment(Rank rank) { return *get_node(rank).segment; }
   size_t get_preallocation_end_offset(Rank rank) {
-    return dynamic_cast<const HeapSegment&>(*get_node(rank).store.get_segment(kJobId))
-        .get_preallocation_end_offset();
+    return get_heap_segment(rank).get_preallocation_end_offset();
   }
 
   std::optional<std::string_view> get_value(Rank reader, Rank owner, std::string_view key,
@@ -141,10 +141,11 @@ class FenceCluster : public SimulatedMeshCluster {
         : tree(mesh),
           jobs(mesh.get_self()),
           store(mesh, jobs,
-                [overflow_bytes](size_t fixed_bytes, size_t limit_bytes, uint32_t) {
-                  auto segment = create_heap_segment(fixed_bytes + overflow_bytes, limit_bytes);
-                  segment->set_overflow_bytes(overflow_bytes);
-                  return segment;
+                [this, overflow_bytes](size_t fixed_bytes, size_t limit_bytes, uint32_t) {
+                  auto result = create_heap_segment(fixed_bytes + overflow_bytes, limit_bytes);
+                  result->set_overflow_bytes(overflow_bytes);
+                  segment = dynamic_cast<HeapSegment*>(result.get());
+                  return result;
                 }),
           fence(
               tree, jobs, store,
@@ -161,6 +162,7 @@ class FenceCluster : public SimulatedMeshCluster {
 
     ControlTree tree;
     JobTable jobs;
+    HeapSegment* segment = nullptr;  // the last one of `store`
     Store store;
     FenceParticipant fence;
     std::function<void()> poll_ranks = [] {};

@@ -121,5 +121,36 @@ TEST_F(StoreBypassTest, BufferHoldsItsCapacityOrOneRank) {
   EXPECT_TRUE(buffer.find_complete_copy(3).empty());
 }
 
+TEST_F(StoreBypassTest, GetsLeaveHalfOfTheMachineToPuts) {
+  constexpr size_t kShareBytes = 56 * kNodeBytes;
+  constexpr size_t kMachineBytes = kNodeCount * kShareBytes;
+  overflow_bytes_ = kMachineBytes - kShareBytes;
+  start_cluster(1, kShareBytes);
+  const auto count_used_bytes = [&] {
+    size_t byte_count = 0;
+    for (Rank rank = 0; rank < kNodeCount; ++rank) {
+      const JobStore& store = cluster_->get_job_store(rank);
+      byte_count += store.get_reserved_bytes() + overflow_bytes_ - store.get_free_overflow_bytes();
+    }
+    return byte_count;
+  };
+  for (Rank rank = 0; rank < kNodeCount; ++rank) {
+    cluster_->get_heap_segment(rank).set_machine(kMachineBytes, count_used_bytes);
+    put_value(rank, kNodeBytes);
+  }
+  run_fence(all_ranks_);
+  for (Rank owner = 0; owner < kNodeCount; ++owner) {
+    expect_reads(all_ranks_, IndexSet({owner, owner + 1}));
+  }
+  // Puts of 40% of each share fit, and further ones stop at the machine's limit.
+  for (int index = 0; index < 56; ++index) {
+    for (Rank rank = 0; rank < kNodeCount; ++rank) {
+      const Status status = cluster_->put_value(rank, "later", make_value(index, kNodeBytes));
+      ASSERT_TRUE(status == Status::kOk || index >= 22) << "put " << index << " of rank " << rank;
+    }
+  }
+  EXPECT_LE(count_used_bytes(), kMachineBytes);
+}
+
 }  // namespace
 }  // namespace banyan::test

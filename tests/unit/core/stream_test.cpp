@@ -254,9 +254,17 @@ TEST_F(StreamTest, ConcurrentFencesThatWaitForSpaceDoNotWaitForEachOther) {
   }
 }
 
+TEST_F(StreamTest, PutTakesTheSpaceOfAnUnreadTableIfGetsCanBypassTheStore) {
+  select_auto_mode(wire::FailurePolicy::Abort);
+  run_wireup(1, kNodeCount * (kNodeBytes + 200));
+  EXPECT_EQ(cluster_->put_value(0, "large", make_value(0, kNodeBytes)), Status::kOk);
+  expect_reads(all_ranks_, all_ranks_);
+}
+
 TEST_F(StreamTest, LaterPutsCannotTakeTheSpaceOfAStreamedTable) {
   select_auto_mode(wire::FailurePolicy::Abort);
   run_wireup(1, kNodeCount * (kNodeBytes + 200));
+  cluster_->get_job_store(0).disable_bypass();
   EXPECT_EQ(cluster_->put_value(0, "large", make_value(0, kNodeBytes)), Status::kLimitExceeded);
   expect_reads(all_ranks_, all_ranks_);
   EXPECT_EQ(bypass_count_, 0U);
@@ -273,6 +281,7 @@ TEST_F(StreamTest, StreamsOverSeveralSetsReserveEachBlockOnce) {
   run_fence(all_ranks_);
   EXPECT_NE(select_up_to_date_readers(1), all_ranks_);
 
+  cluster_->get_job_store(1).disable_bypass();  // so that no put releases a reservation
   put_value(1, 3 * kTableBytes, "large");
   EXPECT_EQ(cluster_->put_value(1, "excess", make_value(0, kNodeBytes)), Status::kLimitExceeded);
   for (const char* key : {"key", "second"}) {

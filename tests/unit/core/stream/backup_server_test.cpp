@@ -123,5 +123,49 @@ TEST_F(BackupServerTest, CommonDelayKeepsTheWindowSmall) {
   EXPECT_LE(count_receipts() * kSliceSize, 5 * (size_t{5} << 19));
 }
 
+// Requests one contribution, and never acknowledges the reply.
+class PausedReader : private LinkHandler {
+ public:
+  PausedReader(Scheduler& scheduler, SimulatedBackup& backup, NodeIndex owner) {
+    Transport& transport = backup.add_transport(scheduler);
+    transport.set_handler(this);
+    transport.send_frame(transport.open_link({}, 0),
+                         make_frame(wire::BackupRequestT{.owners = {owner}}));
+  }
+
+  bool has_reply() const { return has_reply_; }
+  bool has_probe() const { return has_probe_; }
+
+ private:
+  void on_link_connected(LinkId /*link*/) override {}
+  void on_link_closed(LinkId /*link*/, CloseReason /*reason*/,
+                      const std::string& /*detail*/) override {}
+  void on_frame(LinkId /*link*/, const Frame& frame) override {
+    has_reply_ |= frame.type == kFrameType<wire::TransferChunk>;
+    has_probe_ |= frame.type == kFrameType<wire::BackupProbe>;
+  }
+
+  bool has_reply_ = false;
+  bool has_probe_ = false;
+};
+
+TEST_F(BackupServerTest, RepliesHaveAWindowThatPausedReadersLeave) {
+  constexpr uint32_t kReaderCount = 512;
+  constexpr uint32_t kRepliesPerWindow = (2 << 20) / kSliceSize;
+  add_gateway(1ms);
+  scheduler_.run_for(100ms);
+  std::deque<PausedReader> readers;
+  for (uint32_t index = 0; index < kReaderCount; ++index) {
+    readers.emplace_back(scheduler_, backup_, index % kGroupSize);
+  }
+  scheduler_.run_for(400ms);
+  EXPECT_EQ(std::ranges::count_if(readers, &PausedReader::has_reply), kRepliesPerWindow);
+  scheduler_.run_for(2s);
+  EXPECT_FALSE(readers.back().has_reply());
+  EXPECT_TRUE(readers.back().has_probe());
+  scheduler_.run_for(2s);
+  EXPECT_TRUE(std::ranges::all_of(readers, &PausedReader::has_reply));
+}
+
 }  // namespace
 }  // namespace banyan::test

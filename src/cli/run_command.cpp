@@ -199,6 +199,12 @@ int run_step(RunRequest& request, std::optional<TerminationDeferral>& deferral) 
       shape.excluded_hosts.empty()) {
     shape.rank_count = reservation.map.get_rank_count();
   }
+  if (!shape.rank_count && !description.dead_nodes.empty()) {
+    wire::TreeDescriptionT intact_description = description;
+    intact_description.dead_nodes.clear();
+    const Placement intact = place_on_live_nodes(intact_description, hosts, shape);
+    shape.rank_count = intact.rank_count / intact.member_maps.size() * shape.member_count;
+  }
   if (const uint32_t rank_count = shape.rank_count.value_or(0) / shape.member_count;
       rank_count > reservation.map.get_rank_count()) {
     throw UsageError("a step of {} ranks exceeds its member's --reserve {}", rank_count,

@@ -21,7 +21,8 @@ wire::ReservationT read_message(const std::string& path) {
   const auto frame = decode_frame(Bytes::copy_from(as_byte_span(content)));
   auto message = frame ? unpack_header<wire::ReservationT>(*frame) : std::nullopt;
   if (!message || !JobMap::from_blocks(message->reserved_map) ||
-      message->daemon_node >= kNodeIndexLimit) {
+      std::ranges::any_of(message->contacts,
+                          [](const auto& contact) { return contact->node >= kNodeIndexLimit; })) {
     throw std::runtime_error(path + " is not a reservation file");
   }
   if (message->version != get_version()) {
@@ -82,9 +83,9 @@ void Reservation::attach_step(const RunRequest& request, wire::JobSpecT& job) co
 Reservation read_reservation(const std::string& path) try {
   const wire::ReservationT message = read_message(path);
   TreeFile tree{.key = message.key, .root = {*message.root->endpoint, message.root->incarnation}};
-  if (message.daemon) {
-    tree.nodes.resize(message.daemon_node);
-    tree.nodes.push_back({*message.daemon->endpoint, message.daemon->incarnation});
+  for (const auto& contact : message.contacts) {
+    tree.nodes.resize(std::max<size_t>(tree.nodes.size(), contact->node + 1));
+    tree.nodes[contact->node] = {*contact->endpoint, contact->incarnation};
   }
   return {message.run_id, JobMap::from_blocks(message.reserved_map).value(), std::move(tree),
           *message.member, message.signal_sender_pids};

@@ -159,6 +159,19 @@ class Daemon {
     if (lease_.shorten_first_lease(process_.scheduler.get_time())) process_.monitor.end_startup();
   }
 
+  ProcessRankHost::AddressSource make_address_source() {
+    const auto verify_address = [this](NodeIndex node, std::function<void()> on_finished) {
+      const NodeEntry entry = process_.mesh->get_entry(node);
+      process_.bootstrap->get_network().verify_address(entry.endpoint, entry.incarnation,
+                                                       std::move(on_finished));
+    };
+    const auto select_address = [this](NodeIndex node) {
+      return process_.bootstrap->get_network().select_address(
+          process_.mesh->get_entry(node).endpoint);
+    };
+    return {verify_address, select_address};
+  }
+
   void start_stopping() {
     watchdog_.suppress_exit_messages();
     process_.stop_failure_detection();
@@ -224,8 +237,12 @@ class Daemon {
     exit_reporter_.emplace(node_->control_tree, process_.bootstrap->get_network(), watchdog_);
     if (table->is_resident()) {
       process_.event_log.flush_events();  // the directory is open before `banyan start` returns
-      root_directory_.emplace(
-          process_.bootstrap->get_network().get_transport(net::Service::kClient), *process_.mesh);
+    }
+    // The clients of a cold tree are the launchers of steps. A forked node has no port, and no
+    // steps.
+    if (net::Network& network = process_.bootstrap->get_network();
+        network.get_endpoint().port != 0) {
+      root_directory_.emplace(network.get_transport(net::Service::kClient), *process_.mesh);
     }
     sigterm_watch_.emplace(process_.context, [this] {
       node_->control_tree.reporter.send_report(make_frame(wire::SlurmTerminationT{}));
@@ -234,18 +251,7 @@ class Daemon {
     rank_host_.emplace(process_.context, node_->job_runner, self);
     rank_host_->set_machine_node_count(machine_node_count);
     rank_host_->set_node_environment(std::move(node_environment_));
-    rank_host_->set_address_source({.verify_address =
-                                        [this](NodeIndex node, std::function<void()> on_finished) {
-                                          const NodeEntry entry = process_.mesh->get_entry(node);
-                                          process_.bootstrap->get_network().verify_address(
-                                              entry.endpoint, entry.incarnation,
-                                              std::move(on_finished));
-                                        },
-                                    .select_address =
-                                        [this](NodeIndex node) {
-                                          return process_.bootstrap->get_network().select_address(
-                                              process_.mesh->get_entry(node).endpoint);
-                                        }});
+    rank_host_->set_address_source(make_address_source());
     rank_host_->set_file_broadcaster(file_broadcaster_.emplace(*node_));
     rank_host_->add_front_end(*sessions_);
     rank_host_->add_front_end(

@@ -20,6 +20,19 @@ std::unique_ptr<wire::RootEntryT> make_contact(const NodeEntry& entry) {
   return contact;
 }
 
+// This node, and live ones that are spread over the tree.
+IndexSet select_contact_nodes(const Mesh& mesh) {
+  constexpr size_t kMaxContactCount = 16;
+  const std::vector<NodeIndex> live_nodes =
+      (mesh.get_all_nodes() - mesh.get_view().dead_nodes).to_vector();
+  IndexSet nodes = IndexSet::from_indexes({mesh.get_self()});
+  for (size_t index = 0; index < kMaxContactCount; ++index) {
+    const size_t offset = mesh.get_self() + index * live_nodes.size() / kMaxContactCount;
+    nodes.insert(live_nodes[offset % live_nodes.size()]);
+  }
+  return nodes;
+}
+
 }  // namespace
 
 ReservationFiles::ReservationFiles(const Mesh& mesh, JobTable& job_table, std::vector<uint8_t> key)
@@ -41,9 +54,12 @@ void ReservationFiles::attach_rank(const Job& job, Rank /*rank*/, RankInheritanc
   reservation.member->programs.clear();
   reservation.key = key_;
   reservation.root = make_contact(mesh_.get_entry(kRootNode));
-  if (mesh_.get_node_table().is_resident()) {
-    reservation.daemon = make_contact(mesh_.get_entry(mesh_.get_self()));
-    reservation.daemon_node = mesh_.get_self();
+  for (const NodeIndex node : select_contact_nodes(mesh_).to_vector()) {
+    const NodeEntry entry = mesh_.get_entry(node);
+    auto& contact = *reservation.contacts.emplace_back(std::make_unique<wire::NodeContactT>());
+    contact.node = node;
+    contact.endpoint = std::make_unique<Endpoint>(entry.endpoint);
+    contact.incarnation = entry.incarnation;
   }
   const std::string path = os::make_local_temporary_path("banyan-reservation-");
   files_.try_emplace(job.id, path);

@@ -15,7 +15,7 @@
 
 #include "core/base/event_log.hpp"
 #include "core/base/host_name_table.hpp"
-#include "daemon/event_log_directory.hpp"
+#include "event_log/event_log_directory.hpp"
 #include "os/io/log_file.hpp"
 
 namespace banyan {

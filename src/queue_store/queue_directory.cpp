@@ -4,55 +4,15 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <charconv>
 #include <filesystem>
 
+#include "queue_store/file_names.hpp"
 #include "queue_store/store_file.hpp"
 
 namespace banyan {
 namespace {
 
 namespace fs = std::filesystem;
-
-// KIND-NUMBER-NUMBER...: the generation, and then as far as the kind has them the root's term, the
-// last order, and the submission id.
-struct FileName {
-  std::string kind;
-  std::vector<uint64_t> numbers;
-  std::string path;
-};
-
-// A final snapshot follows the jobs file of the same root.
-const std::map<std::string, size_t> kNumberCounts{{"tree", 1},  {"stop", 1},    {"jobs", 2},
-                                                  {"final", 2}, {"results", 2}, {"submission", 4}};
-
-std::optional<FileName> parse_file_name(const fs::path& path) {
-  const std::string text = path.filename();
-  FileName name{.kind = text.substr(0, text.find('-')), .path = path};
-  const char* const end = text.data() + text.size();
-  for (const char* position = text.data() + name.kind.size(); position != end;) {
-    const auto result = std::from_chars(position + 1, end, name.numbers.emplace_back());
-    if (*position != '-' || result.ec != std::errc{}) return std::nullopt;
-    position = result.ptr;
-  }
-  const auto count = kNumberCounts.find(name.kind);
-  if (count == kNumberCounts.end() || count->second != name.numbers.size()) return std::nullopt;
-  return name;
-}
-
-// In ascending order of their numbers.
-std::vector<FileName> list_files(const std::string& directory,
-                                 const std::set<std::string_view>& kinds) {
-  std::vector<FileName> names;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    auto name = parse_file_name(entry.path());
-    if (name && kinds.contains(name->kind)) names.push_back(std::move(*name));
-  }
-  std::ranges::sort(names, {}, [](const FileName& name) {
-    return std::pair(name.numbers, name.kind == "final");
-  });
-  return names;
-}
 
 Bytes read_records(const std::string& path, const QueueOwner& owner) {
   StoreFileContent content = read_store_file(path);
@@ -115,23 +75,24 @@ void QueueDirectory::check_access() const {
 
 bool QueueDirectory::has_foreign_entries() const {
   return std::ranges::any_of(fs::directory_iterator(path_), [](const fs::directory_entry& entry) {
-    return !parse_file_name(entry.path()) &&
+    return !parse_store_file_name(entry.path()) &&
            !entry.path().filename().string().starts_with(kTemporaryPrefix);
   });
 }
 
 QueueOwner QueueDirectory::find_owner() const {
   check_access();
-  const std::vector<FileName> names = list_files(path_, {"tree"});
+  const std::vector<StoreFileName> names = list_store_files(path_, {"tree"});
   if (names.empty()) throw std::runtime_error(path_ + " has no file tree-N");
   return {read_store_file(names.back().path).queue_id,
           static_cast<uint32_t>(names.back().numbers.front())};
 }
 
-bool QueueDirectory::is_owned_by(const QueueOwner& owner) const {
+bool QueueDirectory::is_owned_by(const QueueOwner& owner, bool may_be_superseded) const {
   try {
-    check_owner(owner);
-    return true;
+    check_access();
+    read_records(get_tree_path(owner.generation), owner);
+    return may_be_superseded || !is_superseded(owner);
   } catch (const std::runtime_error&) {
     return false;
   }
@@ -144,8 +105,30 @@ void QueueDirectory::check_owner(const QueueOwner& owner) const {
 }
 
 bool QueueDirectory::is_superseded(const QueueOwner& owner) const {
+  revalidate_directory(path_);
   const std::string path = get_tree_path(owner.generation + 1);
-  return ::access(path.c_str(), F_OK) == 0 && read_store_file(path).queue_id == owner.queue_id;
+  return fs::exists(path) && read_store_file(path).queue_id == owner.queue_id;
+}
+
+uint64_t QueueDirectory::compute_identity(const QueueOwner& owner) const {
+  return compute_file_identity(get_tree_path(owner.generation));
+}
+
+bool QueueDirectory::is_outdated_copy_of(const QueueDirectory& original,
+                                         const QueueOwner& owner) const {
+  if (!original.is_owned_by(owner, /*may_be_superseded=*/true)) return false;
+  const auto files = list_store_files(path_, {"jobs", "final"});
+  const auto original_files = list_store_files(original.path_, {"jobs", "final"});
+  if (files.empty() || original_files.empty()) return false;
+  const StoreFileName& name = files.back();
+  const StoreFileName& original_name = original_files.back();
+  if (name.numbers != original_name.numbers) return name.numbers < original_name.numbers;
+  if (fs::equivalent(name.path, original_name.path)) return false;
+  // A backup may replace a damaged original.
+  const StoreFileContent original_content = read_damaged_store_file(original_name.path);
+  return original_content.damage.empty() &&
+         !std::ranges::equal(read_records(name.path, owner).get_span(),
+                             original_content.records.get_span());
 }
 
 std::string QueueDirectory::read_tree_file(const QueueOwner& owner) const {
@@ -156,25 +139,32 @@ bool QueueDirectory::is_stopped(const QueueOwner& owner) const {
   return fs::exists(get_stop_path(owner.generation));
 }
 
+uint32_t QueueDirectory::find_tree_generation(const QueueOwner& owner) const {
+  const QueueOwner previous_owner{owner.queue_id, owner.generation - 1};
+  const bool is_claim = fs::exists(get_tree_path(previous_owner.generation)) &&
+                        read_tree_file(previous_owner) == read_tree_file(owner);
+  return is_claim ? previous_owner.generation : owner.generation;
+}
+
 StoredQueue QueueDirectory::read_queue(const QueueOwner& owner) const {
-  const std::vector<FileName> snapshots = list_files(path_, {"jobs", "final"});
+  const std::vector<StoreFileName> snapshots = list_store_files(path_, {"jobs", "final"});
   if (snapshots.empty()) throw std::runtime_error(path_ + " is incomplete: it has no file jobs-*");
   StoredQueue queue = read_jobs(snapshots.back().path, owner);
   // The generation, term and last order that `queue` covers.
   std::vector<uint64_t> position = snapshots.back().numbers;
   position.insert(position.end(), {queue.last_order, UINT64_MAX});
   // Those of an earlier tree, whose successor has stored nothing.
-  if (position.front() != owner.generation) queue.dead_nodes = {};
+  if (position.front() != find_tree_generation(owner)) queue.dead_nodes = {};
   // A plain stop has ended all jobs up to its generation.
   uint64_t discarded_generation = 0;
-  for (const FileName& name : list_files(path_, {"stop"})) {
+  for (const StoreFileName& name : list_store_files(path_, {"stop"})) {
     if (read_only_record<wire::StoredStopT>(name.path, owner).keeps_queue) continue;
     discarded_generation = name.numbers.front();
   }
   if (position.front() <= discarded_generation) {
     std::erase_if(queue.jobs, [](const auto& job) { return job.second.spec != nullptr; });
   }
-  for (const FileName& name : list_files(path_, {"submission"})) {
+  for (const StoreFileName& name : list_store_files(path_, {"submission"})) {
     if (name.numbers <= position || name.numbers.front() <= discarded_generation) continue;
     queue.append_jobs(read_jobs(name.path, owner));
   }
@@ -183,12 +173,12 @@ StoredQueue QueueDirectory::read_queue(const QueueOwner& owner) const {
 
 StoredOutcomes QueueDirectory::find_outcomes(const std::set<JobId>& job_ids) const {
   const QueueOwner owner = find_owner();
-  std::vector<FileName> names = list_files(path_, {"results"});
-  if (const auto jobs = list_files(path_, {"jobs", "final"}); !jobs.empty()) {
+  std::vector<StoreFileName> names = list_store_files(path_, {"results"});
+  if (const auto jobs = list_store_files(path_, {"jobs", "final"}); !jobs.empty()) {
     names.push_back(jobs.back());
   }
   StoredOutcomes outcomes;
-  for (const FileName& name : names) {
+  for (const StoreFileName& name : names) {
     visit_records(read_records(name.path, owner), [&](const Frame& record) {
       collect_outcomes(
           record, [&](JobId job_id) { return job_ids.contains(job_id); }, outcomes);
@@ -197,20 +187,28 @@ StoredOutcomes QueueDirectory::find_outcomes(const std::set<JobId>& job_ids) con
   return outcomes;
 }
 
-void QueueDirectory::add_owner(const QueueOwner& owner, const std::string& tree_file) const {
+// The set-group-ID bit, which a project's quota may require, is inherited and stays.
+void QueueDirectory::create_directory() const {
   if (::mkdir(path_.c_str(), S_IRWXU) == 0) {
-    ::chmod(path_.c_str(), S_IRWXU);  // whatever the umask is
+    // Only after an unusual umask, because it clears that bit for a user outside the group.
+    if ((fs::status(path_).permissions() & fs::perms::owner_all) != fs::perms::owner_all) {
+      fs::permissions(path_, fs::perms::owner_all, fs::perm_options::add);
+    }
     sync_directory(fs::absolute(path_).parent_path());
+  } else if (errno != EEXIST) {
+    throw std::system_error(errno, std::generic_category(), path_);
   }
   check_access();
-  // A store that has an owner always has a snapshot: the empty one precedes the first owner, and a
-  // root removes a snapshot only after it has synced a later one.
-  if (owner.generation == 1) {
-    create_store_file(path_ + "/jobs-0-0", owner.queue_id, /*records=*/"", IfExists::kFail);
-  }
+}
+
+void QueueDirectory::write_tree_file(const QueueOwner& owner, const std::string& tree_file,
+                                     IfExists if_exists) const {
   create_store_file(get_tree_path(owner.generation), owner.queue_id,
                     encode_record(make_frame(wire::StoredTreeT{.tree_file = tree_file})),
-                    IfExists::kFail);
+                    if_exists);
+}
+
+void QueueDirectory::remove_temporary_files() const {
   for (const fs::directory_entry& entry : fs::directory_iterator(path_)) {
     if (entry.path().filename().string().starts_with(kTemporaryPrefix)) {
       ::unlink(entry.path().c_str());
@@ -218,20 +216,58 @@ void QueueDirectory::add_owner(const QueueOwner& owner, const std::string& tree_
   }
 }
 
+void QueueDirectory::add_owner(const QueueOwner& owner, const std::string& tree_file) const {
+  if (owner.generation == 1) {
+    create_directory();
+    // A store that has an owner always has a snapshot: the empty one precedes the first owner, and
+    // a writer removes a snapshot only after it has synced a later one.
+    create_store_file(path_ + "/jobs-0-0", owner.queue_id, /*records=*/"", IfExists::kFail);
+  } else if (!is_owned_by({owner.queue_id, owner.generation - 1}, /*may_be_superseded=*/true)) {
+    throw std::runtime_error(path_ + " has been replaced or removed since this command read it");
+  }
+  write_tree_file(owner, tree_file, IfExists::kFail);
+  remove_temporary_files();
+}
+
+QueueOwner QueueDirectory::claim_queue(const QueueOwner& owner) const {
+  if (find_tree_generation(owner) != owner.generation) return owner;
+  const QueueOwner claim{owner.queue_id, owner.generation + 1};
+  const std::string tree_file = read_tree_file(owner);
+  try {
+    write_tree_file(claim, tree_file, IfExists::kFail);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::file_exists || read_tree_file(claim) != tree_file) throw;
+  }
+  return claim;
+}
+
+void QueueDirectory::restore_owner(const QueueOwner& owner, const std::string& tree_file) const {
+  create_directory();
+  if (!list_store_files(path_, {"tree"}).empty()) {
+    const QueueOwner last_owner = find_owner();
+    if (last_owner.queue_id != owner.queue_id || last_owner.generation >= owner.generation) return;
+  }
+  write_tree_file(owner, tree_file, IfExists::kFail);
+}
+
 void QueueDirectory::add_stop(const QueueOwner& owner, bool keeps_queue) const {
   check_owner(owner);
+  if (is_stopped(owner)) return;
   create_store_file(get_stop_path(owner.generation), owner.queue_id,
                     encode_record(make_frame(wire::StoredStopT{.keeps_queue = keeps_queue})),
                     IfExists::kFail);
+  remove_temporary_files();  // a writer that was killed may have left environments in one
 }
 
-void QueueDirectory::add_submission(const QueueOwner& owner, uint32_t term, uint64_t last_order,
-                                    uint64_t submission_id, std::string_view records) const {
-  check_owner(owner);
-  create_store_file(fmt::format("{}/submission-{}-{}-{}-{}", path_, owner.generation, term,
-                                last_order, submission_id),
-                    owner.queue_id, records, IfExists::kReplace);
-  check_owner(owner);  // a resume may have read the directory meanwhile
+void QueueDirectory::rewrite_tree_files(
+    const QueueOwner& owner, const std::function<std::string(const std::string&)>& convert) const {
+  for (const StoreFileName& name : list_store_files(path_, {"tree"})) {
+    if (name.numbers.front() > owner.generation) return;
+    const QueueOwner file_owner{owner.queue_id, static_cast<uint32_t>(name.numbers.front())};
+    const std::string tree_file = read_tree_file(file_owner);
+    const std::string new_tree_file = convert(tree_file);
+    if (new_tree_file != tree_file) write_tree_file(file_owner, new_tree_file, IfExists::kReplace);
+  }
 }
 
 void QueueDirectory::add_final_jobs(const QueueOwner& owner, uint32_t term,
@@ -239,44 +275,6 @@ void QueueDirectory::add_final_jobs(const QueueOwner& owner, uint32_t term,
   check_owner(owner);
   create_store_file(fmt::format("{}/final-{}-{}", path_, owner.generation, term), owner.queue_id,
                     records, IfExists::kReplace);
-}
-
-void QueueFileWriter::write_update(const QueueDirectory& directory, const QueueUpdate& update) {
-  const auto get_path = [&](std::string_view kind) {
-    return fmt::format("{}/{}-{}-{}", directory.get_path(), kind, owner_.generation, term_);
-  };
-  if (update.is_snapshot) directory.check_owner(owner_);
-  append_results(get_path("results"), update);
-  if (!update.is_snapshot) {
-    jobs_size_bytes_ = append_to_store_file(get_path("jobs"), owner_.queue_id, jobs_size_bytes_,
-                                            update.job_records, Sync::kNow);
-    return;
-  }
-  jobs_size_bytes_ =
-      create_store_file(get_path("jobs"), owner_.queue_id, update.job_records, IfExists::kReplace);
-  remove_obsolete_files(directory);
-}
-
-// The jobs file has a result until the next snapshot, so only that must wait for a sync.
-void QueueFileWriter::append_results(const std::string& path, const QueueUpdate& update) {
-  if (update.is_snapshot && !fs::exists(path)) results_size_bytes_ = 0;
-  if (results_size_bytes_ == 0) {
-    if (update.result_records.empty()) return;
-    results_size_bytes_ =
-        create_store_file(path, owner_.queue_id, update.result_records, IfExists::kReplace);
-  } else if (update.is_snapshot || !update.result_records.empty()) {
-    results_size_bytes_ =
-        append_to_store_file(path, owner_.queue_id, results_size_bytes_, update.result_records,
-                             update.is_snapshot ? Sync::kNow : Sync::kLater);
-  }
-}
-
-// The snapshot has all that the earlier roots had confirmed.
-void QueueFileWriter::remove_obsolete_files(const QueueDirectory& directory) const {
-  const std::vector<uint64_t> position{owner_.generation, term_};
-  for (const FileName& name : list_files(directory.get_path(), {"jobs", "final", "submission"})) {
-    if (name.numbers < position) ::unlink(name.path.c_str());
-  }
 }
 
 }  // namespace banyan

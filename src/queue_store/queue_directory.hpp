@@ -10,6 +10,7 @@
 
 #include "core/stored_queue/records.hpp"
 #include "core/stored_queue/stored_queue.hpp"
+#include "queue_store/store_file.hpp"
 
 namespace banyan {
 
@@ -31,9 +32,14 @@ class QueueDirectory {
   bool has_foreign_entries() const;
 
   QueueOwner find_owner() const;
-  bool is_owned_by(const QueueOwner& owner) const;
-  // Whether a later generation has resumed the owner's queue.
+  bool is_owned_by(const QueueOwner& owner, bool may_be_superseded = false) const;
+  void check_owner(const QueueOwner& owner) const;
+  // Whether a later generation has claimed or resumed the owner's queue.
   bool is_superseded(const QueueOwner& owner) const;
+  // As QueueWriteResult.store_identity.
+  uint64_t compute_identity(const QueueOwner& owner) const;
+  // Whether `original` is another directory, in which the owner's queue has changed since the copy.
+  bool is_outdated_copy_of(const QueueDirectory& original, const QueueOwner& owner) const;
   std::string read_tree_file(const QueueOwner& owner) const;
   // Whether `banyan stop` has seen the owner end.
   bool is_stopped(const QueueOwner& owner) const;
@@ -41,41 +47,33 @@ class QueueDirectory {
   // Also those that the tree has forgotten.
   StoredOutcomes find_outcomes(const std::set<JobId>& job_ids) const;
 
-  // Creates the directory if needed. Only one caller per generation succeeds.
+  // The first generation creates the directory. Only one caller per generation succeeds.
   void add_owner(const QueueOwner& owner, const std::string& tree_file) const;
+  // Supersedes `owner` with a generation that repeats its tree file, unless `owner` is such a claim.
+  // No write of that tree succeeds afterwards. Returns the claim.
+  QueueOwner claim_queue(const QueueOwner& owner) const;
+  // For a running tree: adds its deleted file again, unless another queue or a later generation has
+  // the directory.
+  void restore_owner(const QueueOwner& owner, const std::string& tree_file) const;
   void add_stop(const QueueOwner& owner, bool keeps_queue) const;
-  // For jobs that the root of `term` has confirmed at last_order, and has not stored.
-  void add_submission(const QueueOwner& owner, uint32_t term, uint64_t last_order,
-                      uint64_t submission_id, std::string_view records) const;
-  // For the final snapshot of a root that cannot store it.
+  // Replaces the tree files of `owner` and of the earlier generations with convert(tree_file).
+  void rewrite_tree_files(const QueueOwner& owner,
+                          const std::function<std::string(const std::string&)>& convert) const;
+  // For the final snapshot of a root of release 0.4.0 that cannot store it.
   void add_final_jobs(const QueueOwner& owner, uint32_t term, std::string_view records) const;
 
- private:
-  friend class QueueFileWriter;
-
   std::string get_tree_path(uint32_t generation) const;
+
+ private:
   std::string get_stop_path(uint32_t generation) const;
-  void check_owner(const QueueOwner& owner) const;
+  // The owner's generation, or the previous one if the owner is a claim.
+  uint32_t find_tree_generation(const QueueOwner& owner) const;
+  void create_directory() const;
+  void write_tree_file(const QueueOwner& owner, const std::string& tree_file,
+                       IfExists if_exists) const;
+  void remove_temporary_files() const;
 
   std::string path_;
-};
-
-// The files of one root.
-class QueueFileWriter {
- public:
-  QueueFileWriter(QueueOwner owner, uint32_t term) : owner_(owner), term_(term) {}
-
-  // After a failure, the next update must be a snapshot.
-  void write_update(const QueueDirectory& directory, const QueueUpdate& update);
-
- private:
-  void append_results(const std::string& path, const QueueUpdate& update);
-  void remove_obsolete_files(const QueueDirectory& directory) const;
-
-  QueueOwner owner_;
-  uint32_t term_;
-  size_t jobs_size_bytes_ = 0;
-  size_t results_size_bytes_ = 0;  // 0: there is no such file yet
 };
 
 }  // namespace banyan

@@ -82,45 +82,78 @@ Bytes read_whole_file(const std::string& path) {
   return Bytes::copy_from(as_byte_span(os::read_to_end(file.get())));
 }
 
+struct stat read_file_status(int file, const std::string& path) {
+  struct stat status {};
+  if (::fstat(file, &status) != 0) throw_file_error(errno, path);
+  return status;
+}
+
+FileVersion read_file_version(int file, const std::string& path) {
+  const struct stat status = read_file_status(file, path);
+  return {status.st_dev, status.st_ino, static_cast<uint64_t>(status.st_size)};
+}
+
+os::FileDescriptor open_file_version(const std::string& path, int flags, FileVersion version) {
+  os::FileDescriptor file = open_file(path, flags);
+  if (read_file_version(file.get(), path) == version) return file;
+  throw std::runtime_error(path + " has been replaced or changed");
+}
+
+// NFS reports a full disk or an exceeded quota here.
+void close_file(os::FileDescriptor file, const std::string& path) {
+  if (::close(file.release()) != 0) throw_file_error(errno, path);
+}
+
 }  // namespace
 
-StoreFileContent read_store_file(const std::string& path) {
+StoreFileContent read_damaged_store_file(const std::string& path) {
   const Bytes content = read_whole_file(path);
   FileHeader header{.magic = {}};
   if (content.size() >= sizeof header) std::memcpy(&header, content.data(), sizeof header);
   if (header.magic != kMagic) {
-    throw std::runtime_error(path + " is damaged or no file of a queue: it lacks the header");
+    return {.damage = "is damaged or no file of a queue: it lacks the header"};
   }
   if (header.format_version != kFormatVersion) {
     throw std::runtime_error(fmt::format("{} has format version {}, but this release reads only {}",
                                          path, header.format_version, kFormatVersion));
   }
   if (header.checksum != header.compute_checksum()) {
-    throw std::runtime_error(path + " is damaged: its header has a wrong checksum");
+    return {.damage = "is damaged: its header has a wrong checksum"};
   }
   const Bytes records = content.get_slice(sizeof header, content.size() - sizeof header);
   const size_t valid_size = visit_records(records, [](const Frame&) {});
-  if (sizeof header + valid_size < header.synced_size) {
-    throw std::runtime_error(
-        fmt::format("{} is damaged: {} bytes were synced, but the record at byte {} is {}", path,
-                    header.synced_size, sizeof header + valid_size,
-                    content.size() < header.synced_size ? "truncated" : "corrupt"));
+  const size_t synced_size = std::max<size_t>(header.synced_size, sizeof header) - sizeof header;
+  StoreFileContent result{header.queue_id, records.get_slice(0, valid_size),
+                          records.get_slice(0, std::min(valid_size, synced_size))};
+  if (valid_size < synced_size) {
+    result.damage = fmt::format("is damaged: {} bytes were synced, but the record at byte {} is {}",
+                                header.synced_size, sizeof header + valid_size,
+                                content.size() < header.synced_size ? "truncated" : "corrupt");
   }
-  return {header.queue_id, records.get_slice(0, valid_size)};
+  return result;
 }
 
-size_t create_store_file(const std::string& path, uint64_t queue_id, std::string_view records,
-                         IfExists if_exists) {
+StoreFileContent read_store_file(const std::string& path) {
+  StoreFileContent content = read_damaged_store_file(path);
+  if (content.damage.empty()) return content;
+  throw std::runtime_error(fmt::format("{} {}", path, content.damage));
+}
+
+FileVersion create_store_file(const std::string& path, uint64_t queue_id, std::string_view records,
+                              IfExists if_exists) {
   const std::string directory = std::filesystem::path(path).parent_path();
   std::string temporary_path = fmt::format("{}/{}XXXXXX", directory, kTemporaryPrefix);
-  const os::FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));
+  os::FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file) throw_file_error(errno, path);
-  const size_t size_bytes = sizeof(FileHeader) + records.size();
+  FileVersion version;
   try {
     ::fchmod(file.get(), S_IRUSR | S_IWUSR);  // whatever the umask is
-    write_header(file.get(), path, queue_id, size_bytes);
+    write_header(file.get(), path, queue_id, sizeof(FileHeader) + records.size());
     write_at_offset(file.get(), path, records, sizeof(FileHeader));
     sync_file(file.get(), path);
+    version = read_file_version(file.get(), path);
+    version.size_bytes = sizeof(FileHeader) + records.size();
+    close_file(std::move(file), path);
     const auto publish = if_exists == IfExists::kReplace ? &::rename : &::link;
     if (publish(temporary_path.c_str(), path.c_str()) != 0) throw_file_error(errno, path);
   } catch (const std::system_error&) {
@@ -129,28 +162,35 @@ size_t create_store_file(const std::string& path, uint64_t queue_id, std::string
   }
   if (if_exists == IfExists::kFail) ::unlink(temporary_path.c_str());
   sync_directory(directory);
-  return size_bytes;
+  return version;
 }
 
-size_t append_to_store_file(const std::string& path, uint64_t queue_id, size_t size_bytes,
-                            std::string_view records, Sync sync) {
-  const os::FileDescriptor file = open_file(path, O_WRONLY);
-  struct stat status {};
-  if (::fstat(file.get(), &status) != 0) throw_file_error(errno, path);
-  if (std::cmp_less(status.st_size, size_bytes)) throw std::runtime_error(path + " has shrunk");
-  if (std::cmp_greater(status.st_size, size_bytes) &&
-      ::ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
-    throw_file_error(errno, path);
-  }
-  write_at_offset(file.get(), path, records, size_bytes);
-  size_bytes += records.size();
+FileVersion append_to_store_file(const std::string& path, uint64_t queue_id, FileVersion version,
+                                 std::string_view records, Sync sync) {
+  os::FileDescriptor file = open_file_version(path, O_WRONLY, version);
+  write_at_offset(file.get(), path, records, version.size_bytes);
+  version.size_bytes += records.size();
   if (sync == Sync::kNow) {
     sync_file(file.get(), path);
     // It reaches the disk with the next sync. Until then the earlier size is a lower bound.
-    write_header(file.get(), path, queue_id, size_bytes);
+    write_header(file.get(), path, queue_id, version.size_bytes);
   }
-  return size_bytes;
+  close_file(std::move(file), path);
+  return version;
 }
+
+void check_file_version(const std::string& path, FileVersion version) {
+  open_file_version(path, O_RDONLY, version);
+}
+
+uint64_t compute_file_identity(const std::string& path) {
+  const struct stat status = read_file_status(open_file(path, O_RDONLY).get(), path);
+  const std::array<uint64_t, 3> fields{status.st_ino, static_cast<uint64_t>(status.st_ctim.tv_sec),
+                                       static_cast<uint64_t>(status.st_ctim.tv_nsec)};
+  return XXH3_64bits(fields.data(), sizeof fields) | 1;  // never 0
+}
+
+void revalidate_directory(const std::string& path) { open_file(path, O_RDONLY | O_DIRECTORY); }
 
 void sync_directory(const std::string& path) {
   sync_file(open_file(path + "/.", O_RDONLY).get(), path, &::fsync);

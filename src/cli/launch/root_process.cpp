@@ -46,7 +46,17 @@ void detach_from_launcher(const std::set<int>& kept_descriptors) {
   ::pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
 }
 
-pid_t fork_process(const std::string& name, const std::set<int>& kept_descriptors,
+// Returns the root's sockets.
+spawn::ForkSockets fork_node(const EntryPoints& entry_points, const wire::TreeSpecT& tree) {
+  auto sockets = spawn::create_fork_sockets();
+  fork_detached_process("watchdog", list_descriptors(sockets.second),
+               [&] { return entry_points.run_forked_node(tree, sockets.second); });
+  return std::move(sockets.first);
+}
+
+}  // namespace
+
+pid_t fork_detached_process(const std::string& name, const std::set<int>& kept_descriptors,
                    const std::function<int()>& run_process) {
   const pid_t pid = os::check_result(::fork(), ("cannot fork the " + name).c_str());
   if (pid != 0) return pid;
@@ -60,16 +70,6 @@ pid_t fork_process(const std::string& name, const std::set<int>& kept_descriptor
   ::_exit(exit_status);
 }
 
-// Returns the root's sockets.
-spawn::ForkSockets fork_node(const EntryPoints& entry_points, const wire::TreeSpecT& tree) {
-  auto sockets = spawn::create_fork_sockets();
-  fork_process("watchdog", list_descriptors(sockets.second),
-               [&] { return entry_points.run_forked_node(tree, sockets.second); });
-  return std::move(sockets.first);
-}
-
-}  // namespace
-
 ForkedRoot fork_root(const EntryPoints& entry_points, const wire::TreeSpecT& tree) {
   os::check_kernel_features();
   spawn::ForkSockets node_sockets;
@@ -81,7 +81,7 @@ ForkedRoot fork_root(const EntryPoints& entry_points, const wire::TreeSpecT& tre
   }
   auto sockets = os::create_socket_pair();
   descriptors.insert(sockets.second.get());
-  const pid_t pid = fork_process("root", descriptors, [&] {
+  const pid_t pid = fork_detached_process("root", descriptors, [&] {
     return entry_points.run_root(std::move(sockets.second), tree, node_sockets);
   });
   return {pid, std::move(sockets.first)};

@@ -38,10 +38,24 @@ std::optional<TreeFile> find_tree_file(const std::string& tree_path,
   }
   TreeFile tree = read_tree_file(tree_path);
   for (; owner.generation != 0; --owner.generation) {
-    if (parse_tree_file(directory.read_tree_file(owner)).key == tree.key) return tree;
+    // A writer restores only its own generation of a deleted store.
+    if (!std::filesystem::exists(directory.get_tree_path(owner.generation))) continue;
+    const TreeFile stored_tree = parse_tree_file(directory.read_tree_file(owner));
+    if (stored_tree.root.incarnation == tree.root.incarnation) return tree;
   }
   throw std::runtime_error(
       fmt::format("{} belongs to another tree than {}", directory.get_path(), tree_path));
+}
+
+// The tree writes only the original, so the copy may lack jobs, starts and results.
+void check_not_outdated(const QueueDirectory& directory, const QueueOwner& owner,
+                        const std::string& original_path) {
+  const QueueDirectory original(original_path);
+  if (original_path.empty() || !directory.is_outdated_copy_of(original, owner)) return;
+  throw std::runtime_error(
+      fmt::format("{} is a copy of {}, which has changed since; resume that one with --tree {}, or "
+                  "copy it again",
+                  directory.get_path(), original.get_path(), original_path));
 }
 
 std::string describe_nodes(const IndexSet& nodes, const std::vector<std::string>& tree_hosts) {
@@ -84,9 +98,13 @@ std::optional<std::string> find_sign_of_life(const std::string& tree_path, const
                    tree_path);
 }
 
-void wait_for_tree_end(const std::string& tree_path, const TreeFile& tree, const StoredQueue& queue,
-                       bool assumes_ended) {
-  const std::optional<std::string> sign = find_sign_of_life(tree_path, tree, queue);
+// Returns the claim. A firewall can fake refusals, so the claim precedes the wait: a tree that is
+// running after all can start no detached job, and stops when it sees the claim.
+QueueOwner claim_ended_queue(const std::string& tree_path, const TreeFile& tree,
+                             const QueueOwner& owner, bool assumes_ended) {
+  const QueueDirectory directory(tree_path);
+  const std::optional<std::string> sign =
+      find_sign_of_life(tree_path, tree, read_store([&] { return directory.read_queue(owner); }));
   if (sign && !assumes_ended) {
     throw std::runtime_error(fmt::format(
         "--resume: the previous tree may be paused or behind a partition, and still have the jobs: "
@@ -94,15 +112,18 @@ void wait_for_tree_end(const std::string& tree_path, const TreeFile& tree, const
         "switched off",
         *sign));
   }
+  const QueueOwner claim = read_store([&] { return directory.claim_queue(owner); });
+  const StoredQueue queue = read_store([&] { return directory.read_queue(claim); });
   // A watchdog on this machine kills its ranks as soon as the daemon has exited. The dead nodes
   // have not been probed, and may only be paused.
   const bool may_have_lost_ranks =
       !queue.dead_nodes.empty() &&
       std::ranges::any_of(queue.jobs, [](const auto& job) { return job.second.is_interrupted; });
-  if (tree.loopback_scope && !sign && !may_have_lost_ranks) return;
-  if (queue.count_unfinished_jobs() == 0) return;
+  if (tree.loopback_scope && !sign && !may_have_lost_ranks) return claim;
+  if (queue.count_unfinished_jobs() == 0) return claim;
   print_diagnostic("banyan: waiting for the leases of the previous tree's ranks to expire\n");
   std::this_thread::sleep_for(membership::kLeaseDuration + kKillDuration);
+  return claim;
 }
 
 // A root that could not write the store may have results that only the event log has.
@@ -123,13 +144,14 @@ ResumedQueue load_resumed_queue(const std::string& tree_path, bool assumes_ended
     throw UsageError("--resume: there is no queue to resume, because {} does not exist",
                      directory.get_path());
   }
-  const QueueOwner owner = read_store([&] { return directory.find_owner(); });
+  QueueOwner owner = read_store([&] { return directory.find_owner(); });
   const auto tree_file = read_store([&] { return find_tree_file(tree_path, directory, owner); });
+  const TreeFile tree =
+      read_store([&] { return parse_tree_file(directory.read_tree_file(owner)); });
+  read_store([&] { check_not_outdated(directory, owner, tree.original_path); });
   if (!directory.is_stopped(owner)) {
-    const TreeFile tree =
-        read_store([&] { return parse_tree_file(directory.read_tree_file(owner)); });
-    wait_for_tree_end(tree_path, tree_file && tree_file->key == tree.key ? *tree_file : tree,
-                      read_store([&] { return directory.read_queue(owner); }), assumes_ended);
+    const bool is_current = tree_file && tree_file->root.incarnation == tree.root.incarnation;
+    owner = claim_ended_queue(tree_path, is_current ? *tree_file : tree, owner, assumes_ended);
   }
   // Only now is it final.
   const StoredQueue queue = read_store([&] {

@@ -123,15 +123,9 @@ std::string EventLogSync::find_tree_path() const {
   return is_renamed ? "/proc/self/fd/0/" + path.filename().string() : tree_path_;
 }
 
-std::optional<std::string> EventLogSync::write_to_store(
-    const QueueOwner& owner, const std::function<void(const QueueDirectory&)>& write,
-    std::chrono::seconds timeout) const {
-  return run_in_child(directory_.get(), timeout, [&] {
-    const QueueDirectory directory(find_tree_path());
-    write(original_path_.empty() || directory.is_owned_by(owner) ? directory
-                                                                 : QueueDirectory(original_path_));
-    return 0;
-  });
+std::optional<std::string> EventLogSync::run_file_task(
+    const std::function<int(const std::string&)>& task, std::chrono::seconds timeout) const {
+  return run_in_child(directory_.get(), timeout, [&] { return task(find_tree_path()); });
 }
 
 int EventLogSync::write_events() const {

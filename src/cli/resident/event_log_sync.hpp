@@ -7,6 +7,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -14,7 +15,6 @@
 #include "core/base/event_log.hpp"
 #include "core/base/host_name_table.hpp"
 #include "os/io/file_descriptor.hpp"
-#include "queue_store/queue_directory.hpp"
 #include "wire/launcher_generated.h"
 
 namespace banyan::cli {
@@ -36,11 +36,10 @@ class EventLogSync {
   // Syncs the log with the added events. After a failure, or after `timeout`, it prints why it has
   // not.
   void sync_log(std::chrono::seconds timeout = kTimeout) const;
-  // Runs `write` on the store that `owner` has beside the tree file or its original. Returns why
-  // that has failed or timed out.
-  std::optional<std::string> write_to_store(const QueueOwner& owner,
-                                            const std::function<void(const QueueDirectory&)>& write,
-                                            std::chrono::seconds timeout = kTimeout) const;
+  // Runs `task`, which returns 0 or an errno value, in a child process. It gets the current path of
+  // the command's tree file. Returns why that has failed or timed out.
+  std::optional<std::string> run_file_task(const std::function<int(const std::string&)>& task,
+                                           std::chrono::seconds timeout = kTimeout) const;
 
  private:
   // Both run in the child process.

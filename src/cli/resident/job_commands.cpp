@@ -9,17 +9,20 @@
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/event_log_sync.hpp"
 #include "cli/resident/job_list.hpp"
+#include "cli/resident/store_process.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/resident/tree_file.hpp"
 #include "cli/results/report.hpp"
 #include "cli/results/summary.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
+#include "core/admission/unknown_outcome.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/job/result_message.hpp"
 #include "os/io/random.hpp"
 #include "os/io/system_error.hpp"
 #include "wire/launcher_generated.h"
+#include "wire/queue_writer_generated.h"
 
 namespace banyan::cli {
 namespace {
@@ -138,6 +141,43 @@ StoredOutcomes find_missing_results(const std::string& tree_path, const std::vec
   return find_past_results(tree_path, missing_ids, is_tree_running);
 }
 
+// Those of job_ids that a resume may continue, once their tree has ended.
+std::set<JobId> find_resumable_jobs(const std::string& tree_path,
+                                    const std::vector<JobId>& job_ids) {
+  const QueueDirectory directory(resolve_tree_path(tree_path));
+  std::set<JobId> resumable_ids(job_ids.begin(), job_ids.end());
+  try {
+    const StoredQueue queue = directory.read_queue(directory.find_owner());
+    std::erase_if(resumable_ids, [&](JobId job_id) {
+      const auto job = queue.jobs.find(job_id);
+      return job == queue.jobs.end() || !job->second.spec;
+    });
+  } catch (const std::runtime_error&) {
+    // The store may be on another host, unless `banyan stop` has removed the tree file here.
+    if (std::error_code error; !std::filesystem::exists(tree_path, error)) return {};
+  }
+  return resumable_ids;
+}
+
+// Returns false, and prints why, if a resume might run the killed jobs.
+bool store_kills(TreeClient& tree, const EventLogSync& log_sync,
+                 const std::vector<JobId>& job_ids) {
+  const Frame query = make_frame(wire::QueueStoreQueryT{.job_ids = job_ids});
+  std::optional<wire::QueueStoreStateT> state;
+  tree.exchange_frames(query, [&](const Frame& frame) {
+    state = unpack_header<wire::QueueStoreStateT>(frame);
+    return state.has_value();
+  });
+  if (state && state->is_stored) return true;
+  const auto failure = wait_for_stored_queue(tree, log_sync);
+  if (!failure) return true;
+  print_diagnostic(
+      "banyan: the jobs have ended, but that is not stored: {}. `start --resume` may run them "
+      "unless the tree can write its queue store first\n",
+      *failure);
+  return false;
+}
+
 void print_job_id(JobId job_id) {
   fmt::print("{}\n", job_id);
   os::check_result(std::fflush(stdout), "cannot write to stdout");
@@ -196,6 +236,7 @@ int execute_wait_command(const std::string& tree_path, std::vector<JobId> job_id
   EventLogSync log_sync(tree_path);
   JobResults results;
   std::optional<std::string> tree_failure;
+  bool may_tree_run = false;
   try {
     TreeClient tree(tree_path, client_timing::kClientTimeout, /*is_long_lived=*/true,
                     /*check_interruption=*/{}, TreeRelease::kAny);
@@ -209,21 +250,31 @@ int execute_wait_command(const std::string& tree_path, std::vector<JobId> job_id
     release_results(tree, job_ids);
   } catch (const TreeLostError& error) {
     tree_failure = error.what();
+    may_tree_run = error.state != TreeLostError::State::kGone;
   } catch (const UsageError&) {
-    // `banyan stop` removes the tree file and keeps the event log.
+    // `banyan stop` removes the tree file and keeps the event log and the queue store.
     std::error_code error;
     if (!results.empty() || std::filesystem::exists(tree_path, error) || error ||
-        tree_path.empty() || !std::filesystem::exists(get_event_log_path(tree_path), error)) {
+        tree_path.empty() ||
+        !(std::filesystem::exists(get_event_log_path(tree_path), error) ||
+          QueueDirectory(resolve_tree_path(tree_path)).exists())) {
       throw;
     }
     tree_failure = fmt::format("the tree file {} does not exist", tree_path);
   }
   const StoredOutcomes logged_results =
       find_missing_results(tree_path, job_ids, results, /*is_tree_running=*/!tree_failure);
+  std::set<JobId> undecided_ids;
+  if (may_tree_run) {
+    undecided_ids.insert(job_ids.begin(), job_ids.end());
+  } else if (tree_failure) {
+    undecided_ids = find_resumable_jobs(tree_path, job_ids);
+  }
   if (waits_for_any && tree_failure) {
     std::erase_if(job_ids, [&](JobId id) { return !results[id] && !logged_results.contains(id); });
     if (job_ids.empty()) {
-      throw std::runtime_error("none of the jobs has a result, and " + *tree_failure);
+      print_diagnostic("banyan: none of the jobs has a result, and {}\n", *tree_failure);
+      return undecided_ids.empty() ? kLaunchFailureStatus : kUnknownOutcomeStatus;
     }
     job_ids.resize(1);
   }
@@ -240,6 +291,7 @@ int execute_wait_command(const std::string& tree_path, std::vector<JobId> job_id
       exit_status = report_logged_result(job_id, logged->second, report && !has_own_report);
     } else if (tree_failure) {
       print_diagnostic("banyan: job {} has no result, and {}\n", job_id, *tree_failure);
+      if (undecided_ids.contains(job_id)) exit_status = kUnknownOutcomeStatus;
     } else {
       report_unknown_job(job_id);
     }
@@ -264,16 +316,21 @@ int execute_kill_command(const std::string& tree_path, std::vector<JobId> job_id
   log_sync.set_tree(tree.get_tree_file(), tree.get_description().hosts);
   JobResults results;
   wait_for_jobs(tree, job_ids, request, results);
+  const StoredOutcomes past_results =
+      find_missing_results(tree_path, job_ids, results, /*is_tree_running=*/true);
   int exit_status = 0;
+  std::vector<JobId> ended_ids;
   for (const auto& [job_id, result] : results) {
     if (result) {
       log_sync.add_result(*result);
-    } else {
+      ended_ids.push_back(job_id);
+    } else if (!past_results.contains(job_id)) {
       exit_status = report_unknown_job(job_id);
     }
   }
   log_sync.sync_log();
-  return exit_status;
+  const bool is_stored = store_kills(tree, log_sync, ended_ids);
+  return is_stored || exit_status != 0 ? exit_status : kUnknownOutcomeStatus;
 }
 
 }  // namespace banyan::cli

@@ -40,10 +40,10 @@ std::optional<uint32_t> fetch_ensemble_rank_count(TreeClient& tree, uint64_t com
   const wire::TreeDescriptionT& description = tree.get_description();
   if (!rank_count && !(request.node_count && request.ranks_per_node) &&
       (!description.dead_nodes.empty() || !description.drained_nodes.empty() ||
-       description.has_added_nodes)) {
+       description.has_added_nodes || description.queue_generation > 1)) {
     throw UsageError(
         "--member-indexes needs -n, the ranks of all {} members: the tree has no record of this "
-        "command, and its dead, drained or added nodes would change the members' size",
+        "command, and a resume or its dead, drained or added nodes would change the members' size",
         request.member_count);
   }
   return rank_count;

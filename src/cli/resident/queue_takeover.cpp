@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "cli/resident/event_log.hpp"
+#include "cli/resident/store_process.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "os/io/random.hpp"
@@ -24,13 +26,26 @@ std::optional<std::string> describe_remaining_content(const QueueDirectory& dire
   }
 }
 
+// A resume takes the results that the store lacks from the log beside it.
+void copy_event_log(const std::string& tree_path, const std::string& other_tree_path) {
+  const std::string other_log_path = get_event_log_path(other_tree_path);
+  const std::string lines =
+      os::read_log_file(get_event_log_path(tree_path), {.omits_untrusted_files = true});
+  if (lines.empty()) return;
+  if (os::append_to_log_file(other_log_path, lines, /*may_create=*/true) != lines.size() ||
+      os::sync_log_file(other_log_path) != 0) {
+    print_diagnostic("banyan: cannot copy the event log to {}\n", other_log_path);
+  }
+}
+
 }  // namespace
 
 QueueTakeover::QueueTakeover(std::string tree_path, std::optional<ResumedQueue> resumed,
                              wire::TreeSpecT& spec)
     : tree_path_(std::move(tree_path)),
       directory_(tree_path_),
-      owner_{os::generate_random_id(), kFirstGeneration} {
+      owner_{os::generate_random_id(), kFirstGeneration},
+      spawn_method_(spec.options->spawn_method) {
   if (resumed) {
     owner_ = {resumed->previous_owner.queue_id, resumed->previous_owner.generation + 1};
     stale_incarnation_ = resumed->stale_incarnation;
@@ -50,10 +65,17 @@ QueueTakeover::QueueTakeover(std::string tree_path, std::optional<ResumedQueue> 
 // for a resumed one the one that adds the generation. No resumed job starts before both exist.
 void QueueTakeover::publish_tree(const TreeFile& tree,
                                  const std::function<void()>& on_created) const {
+  const auto complete_start = [&] {
+    if (on_created) on_created();
+    // Every root of a tree of local nodes is on this host.
+    if (spawn_method_ == wire::SpawnMethod::Local || spawn_method_ == wire::SpawnMethod::Fork) return;
+    // At the end of an allocation, the root still has a queue to store.
+    fork_store_process(tree, owner_, /*ignores_sigterm=*/spawn_method_ == wire::SpawnMethod::Slurm);
+  };
   if (owner_.generation == kFirstGeneration) {
     create_tree_file(tree_path_, tree, [&] {
       replace_store(tree);
-      if (on_created) on_created();
+      complete_start();
     });
     return;
   }
@@ -66,7 +88,7 @@ void QueueTakeover::publish_tree(const TreeFile& tree,
   if (stale_incarnation_ && holds_tree(tree_path_, *stale_incarnation_)) {
     std::filesystem::remove(tree_path_);
   }
-  create_tree_file(tree_path_, tree, on_created);
+  create_tree_file(tree_path_, tree, complete_start);
 }
 
 void QueueTakeover::replace_store(const TreeFile& tree) const {
@@ -76,6 +98,7 @@ void QueueTakeover::replace_store(const TreeFile& tree) const {
     if (content) {
       const std::string other_tree_path = fmt::format("{}.{:016x}", tree_path_, owner_.queue_id);
       const QueueDirectory other_directory(other_tree_path);
+      copy_event_log(tree_path_, other_tree_path);
       std::filesystem::rename(directory_.get_path(), other_directory.get_path());
       print_diagnostic("banyan: {} had {}, and is now {}, for `start --tree {} --resume`\n",
                        directory_.get_path(), *content, other_directory.get_path(),
@@ -85,7 +108,7 @@ void QueueTakeover::replace_store(const TreeFile& tree) const {
     }
     directory_.add_owner(owner_, format_tree_file(tree));
   } catch (const std::runtime_error& error) {
-    print_diagnostic("banyan: this tree's queue cannot be resumed: {}\n", error.what());
+    print_diagnostic("banyan: no detached job starts until the tree has a queue store: {}\n", error.what());
   }
 }
 

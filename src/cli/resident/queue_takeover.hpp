@@ -13,7 +13,8 @@ class QueueTakeover {
   // is taken by something else.
   QueueTakeover(std::string tree_path, std::optional<ResumedQueue> resumed, wire::TreeSpecT& spec);
 
-  // Creates the tree file, as create_tree_file does, and records the tree in the store.
+  // Creates the tree file, as create_tree_file does, records the tree in the store, and starts
+  // the store's writer on this host.
   void publish_tree(const TreeFile& tree, const std::function<void()>& on_created = {}) const;
 
  private:
@@ -22,6 +23,7 @@ class QueueTakeover {
   std::string tree_path_;
   QueueDirectory directory_;
   QueueOwner owner_;
+  wire::SpawnMethod spawn_method_;
   std::optional<uint64_t> stale_incarnation_;
 };
 

@@ -79,8 +79,11 @@ std::string format_nodes(const wire::TreeStatusT& tree) {
     text += '\n';
   }
   const Slots slots = count_slots(tree);
-  return text + fmt::format("  {:<15}{} used, {} free\n", "slots:", sum_counts(slots.used_counts),
-                            sum_counts(slots.free_counts));
+  text += fmt::format("  {:<15}{} used, {} free\n", "slots:", sum_counts(slots.used_counts),
+                      sum_counts(slots.free_counts));
+  if (tree.queue_store_failure.empty()) return text;
+  return text + fmt::format("  {:<15}cannot be written, so no detached job starts: {}\n",
+                            "queue store:", tree.queue_store_failure);
 }
 
 const wire::JobRanksT* find_ranks(const TreeSnapshot& snapshot, const wire::JobStatusT& job) {
@@ -153,6 +156,8 @@ Json convert_tree(const TreeSnapshot& snapshot) {
   result["free_slot_count"] = sum_counts(slots.free_counts);
   result["used_slots"] = slots.used_counts;
   result["free_slots"] = slots.free_counts;
+  result["queue_store_failure"] =
+      tree.queue_store_failure.empty() ? Json() : Json(tree.queue_store_failure);
   result["jobs"] = Json::array();
   for (const auto& job : tree.jobs) {
     Json& entry = result["jobs"].emplace_back(convert_job(*job));

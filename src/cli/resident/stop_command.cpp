@@ -5,11 +5,13 @@
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/event_log_sync.hpp"
 #include "cli/resident/live_nodes_file.hpp"
+#include "cli/resident/store_process.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/stdio/termination_signals.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "event_log/event_line.hpp"
 #include "wire/client_relay_generated.h"
+#include "wire/queue_writer_generated.h"
 
 namespace banyan::cli {
 namespace {
@@ -18,24 +20,47 @@ namespace {
 constexpr std::chrono::seconds kInterruptedStopTimeout{10};
 constexpr std::chrono::seconds kQueueWriteTimeout{30};
 
-QueueOwner get_queue_owner(const wire::TreeDescriptionT& tree) {
-  return {tree.queue_id, tree.queue_generation};
-}
-
-// Throws if that fails. The tree then remains.
-void save_final_queue(const EventLogSync& log_sync, const wire::TreeDescriptionT& tree,
-                      const std::string& records) {
-  const QueueOwner owner = get_queue_owner(tree);
-  const auto failure = log_sync.write_to_store(
-      owner,
-      [&](const QueueDirectory& directory) { directory.add_final_jobs(owner, tree.term, records); },
-      kQueueWriteTimeout);
+void throw_if_unstored(const std::optional<std::string>& failure) {
   if (!failure) return;
   throw std::runtime_error(fmt::format(
       "neither the root nor this command can store the queue beside the original tree file: {}. "
-      "The "
-      "tree runs no more jobs, and remains until that works or a stop without --keep-queue",
+      "The tree runs no more jobs, and remains until that works or a stop without --keep-queue",
       *failure));
+}
+
+// For a root of release 0.4.0, which sends the records that it cannot store.
+void save_final_queue(const EventLogSync& log_sync, const TreeClient& tree,
+                      const std::string& records) {
+  const QueueOwner owner = get_queue_owner(tree.get_description());
+  const auto write_file = [&](const std::string& tree_path) {
+    const QueueDirectory original(tree.get_tree_file().original_path);
+    (original.is_owned_by(owner) ? original : QueueDirectory(tree_path))
+        .add_final_jobs(owner, tree.get_description().term, records);
+    return 0;
+  };
+  throw_if_unstored(log_sync.run_file_task(write_file, kQueueWriteTimeout));
+}
+
+std::string remove_key(const std::string& tree_file) {
+  TreeFile tree = parse_tree_file(tree_file);
+  std::ranges::fill(tree.key, 0);
+  return format_tree_file(tree);
+}
+
+// A resume then needs neither an answer from the hosts, which may have been switched off, nor the
+// key.
+void record_stop(const EventLogSync& log_sync, const TreeClient& tree, bool keeps_queue) {
+  const QueueOwner owner = get_queue_owner(tree.get_description());
+  if (owner.queue_id == 0) return;
+  log_sync.run_file_task([&](const std::string& tree_path) {
+    const QueueDirectory original(tree.get_tree_file().original_path);
+    if (original.is_owned_by(owner)) original.add_stop(owner, keeps_queue);
+    // The original of a copy keeps its tree file, which has the key too.
+    const QueueDirectory directory(tree_path);
+    directory.add_stop(owner, keeps_queue);
+    directory.rewrite_tree_files(owner, &remove_key);
+    return 0;
+  });
 }
 
 // Also saves the events that the root cannot write, whose last copy would end with it.
@@ -58,13 +83,6 @@ void request_stop(const std::string& tree_path, bool keeps_queue, const EventLog
                     "not been stopped",
                     tree.get_description().version));
   }
-  // A resume then needs no answer from the hosts, which may have been switched off.
-  const auto record_stop = [&] {
-    const QueueOwner owner = get_queue_owner(tree.get_description());
-    if (owner.queue_id == 0) return;
-    log_sync.write_to_store(
-        owner, [&](const QueueDirectory& directory) { directory.add_stop(owner, keeps_queue); });
-  };
   std::string queue_records;
   // A signal cannot withdraw the request, and the root needs a recipient for its events.
   const TerminationDeferral deferral;
@@ -100,8 +118,10 @@ void request_stop(const std::string& tree_path, bool keeps_queue, const EventLog
       } else if (const auto* content = get_header<wire::QueueContent>(frame)) {
         queue_records += as_string_view(frame.payload.get_span());
         if (!content->is_last()) return false;
-        save_final_queue(log_sync, tree.get_description(), std::exchange(queue_records, {}));
+        save_final_queue(log_sync, tree, std::exchange(queue_records, {}));
         tree.get_connection().send_frame(make_frame(wire::QueueReceiptT{}));
+      } else if (frame.type == kFrameType<wire::QueueStoreState>) {
+        throw_if_unstored(wait_for_stored_queue(tree, log_sync, kQueueWriteTimeout));
       } else if (const auto refusal = unpack_header<wire::SubmissionRefusedT>(frame)) {
         throw std::runtime_error("--keep-queue: " + refusal->reason);
       }
@@ -109,10 +129,12 @@ void request_stop(const std::string& tree_path, bool keeps_queue, const EventLog
     });
   } catch (const TreeLostError& error) {
     save_events();
-    if (error.is_stop_confirmed && error.state == TreeLostError::State::kGone) record_stop();
+    if (error.is_stop_confirmed && error.state == TreeLostError::State::kGone) {
+      record_stop(log_sync, tree, keeps_queue);
+    }
     throw;
   }
-  record_stop();
+  record_stop(log_sync, tree, keeps_queue);
 }
 
 }  // namespace

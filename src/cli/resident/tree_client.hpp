@@ -69,6 +69,7 @@ class TreeClient {
   asio::io_context& get_context() { return context_; }
   Scheduler& get_scheduler() { return scheduler_; }
   const TreeFile& get_tree_file() const { return tree_; }
+  bool is_searching() const { return connection_.is_searching(); }
   RootConnection& get_connection() { return connection_; }
   const wire::TreeDescriptionT& get_description() const { return connection_.get_description(); }
 

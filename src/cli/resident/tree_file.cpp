@@ -15,6 +15,7 @@
 #include "cli/text/usage_error.hpp"
 #include "net/address.hpp"
 #include "os/io/io.hpp"
+#include "queue_store/store_file.hpp"
 #include "spawn/key_file.hpp"
 
 namespace banyan::cli {
@@ -272,6 +273,7 @@ void replace_tree_file(const std::string& path, const TreeFile& tree) {
   const TemporaryFile file(path);
   write_tree_file(file, path, tree);
   if (::rename(file.path.c_str(), path.c_str()) != 0) throw_write_error(path);
+  sync_directory(std::filesystem::absolute(path).parent_path());
 }
 
 void create_tree_file(const std::string& path, const TreeFile& tree,

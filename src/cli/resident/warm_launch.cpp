@@ -16,6 +16,7 @@
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "core/admission/submitter.hpp"
+#include "core/admission/unknown_outcome.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/job/slot_allocation.hpp"
 #include "os/io/io.hpp"
@@ -227,11 +228,11 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
   int exit_status = 0;
   std::set<std::string> reported_reasons;
   std::set<JobId> unconfirmed_jobs;
-  ConfirmedJobs confirmed_jobs(plan, options, log_sync);
+  ConfirmedJobs confirmed_jobs(options.submission_id, log_sync);
   const auto on_committed = [&](const wire::RequestsCommittedT& commit) {
     is_committed = true;
     for (const JobId job_id : std::exchange(unconfirmed_jobs, {})) confirmed_jobs.add_job(job_id);
-    confirmed_jobs.add_commit(tree.get_description(), commit);
+    confirmed_jobs.add_commit(commit);
   };
   const auto on_frame = [&](const Frame& frame) {
     if (const auto result = unpack_header<wire::JobFinishedT>(frame)) log_sync.add_result(*result);
@@ -240,10 +241,7 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
     }
     const auto outcome = find_launch_outcome(frame);
     // A job's start can be confirmed before the submission of the last member.
-    if (outcome && outcome->exit_status == 0) {
-      confirmed_jobs.add_job(outcome->job_id);
-      confirmed_jobs.add_start(outcome->job_id);
-    }
+    if (outcome && outcome->exit_status == 0) confirmed_jobs.add_job(outcome->job_id);
     if (!outcome || pending_jobs.erase(outcome->job_id) == 0 || outcome->exit_status == 0) return;
     if (reported_reasons.insert(outcome->reason).second) {
       print_diagnostic("banyan: job {}: {}\n", outcome->job_id, outcome->reason);
@@ -257,7 +255,6 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
   for (size_t offset = 0; offset < plan.jobs.size(); offset += kPrintedIdBatchSize) {
     while (!is_committed && !submitter.has_failed()) tree.get_context().run_one();
     if (const auto& failure = submitter.get_failure()) {
-      confirmed_jobs.store_jobs(tree.get_description());
       if (!reported_reasons.contains(*failure)) print_diagnostic("banyan: {}\n", *failure);
       return exit_status == 0 ? kLaunchFailureStatus : exit_status;
     }
@@ -286,7 +283,7 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
     while (!is_committed && !submitter.has_failed()) tree.get_context().run_one();
     // A signal or a write error ends the command here.
     if (TerminationDeferral::has_signal() || error_number != 0) {
-      confirmed_jobs.store_jobs(tree.get_description());
+      confirmed_jobs.store_jobs(tree, EventLogSync::kTimeout);
       log_sync.sync_log();
     }
     std::signal(SIGPIPE, pipe_handler);
@@ -295,11 +292,14 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
       throw std::system_error(error_number, std::generic_category(), "cannot write to stdout");
     }
   }
-  while (!pending_jobs.empty() && !(returns_once_queued && is_committed)) {
+  while (true) {
+    // Each new root answers again, and the starts wait for the store too.
+    if (!confirmed_jobs.store_jobs(tree)) {
+      return exit_status == 0 ? kUnknownOutcomeStatus : exit_status;
+    }
+    if (pending_jobs.empty() || (returns_once_queued && is_committed)) return exit_status;
     tree.get_context().run_one();
   }
-  confirmed_jobs.store_jobs(tree.get_description());
-  return exit_status;
 }
 
 }  // namespace banyan::cli

@@ -25,7 +25,7 @@ bool is_stable_request(const Frame& frame) {
   constexpr std::array kTypes{kFrameType<wire::ClientHeartbeat>, kFrameType<wire::CommitRequest>,
                               kFrameType<wire::WatchJob>,        kFrameType<wire::ReleaseResults>,
                               kFrameType<wire::LogRequest>,      kFrameType<wire::LogReceipt>,
-                              kFrameType<wire::StopRequest>,     kFrameType<wire::QueueReceipt>};
+                              kFrameType<wire::StopRequest>};
   return std::ranges::count(kTypes, frame.type) != 0;
 }
 
@@ -181,6 +181,7 @@ void ClientService::add_tree_handlers() {
     queue_.set_nodes_drained(IndexSet::from_wire(request.nodes) - dead_nodes, request.is_drained);
   });
   stopper_.add_handlers(requests_);
+  queue_writers_.add_handlers(requests_);
 }
 
 void ClientService::add_join_handlers() {
@@ -211,13 +212,11 @@ void ClientService::greet_client(LinkId link, const wire::ClientHelloT& hello) {
 }
 
 void ClientService::confirm_requests(LinkId link, const wire::CommitRequestT& request) {
-  const auto send_answer = [this, link, request,
-                            last_order = queue_.get_ledger().get_last_order()](bool is_stored) {
+  const auto send_answer = [this, link, request](bool is_stored) {
     if (!links_.get_clients().contains(link)) return;
     links_.send_frame(link,
                       make_frame(wire::RequestsCommittedT{.request_count = request.request_count,
-                                                          .has_unstored_jobs = !is_stored,
-                                                          .last_order = last_order}));
+                                                          .has_unstored_jobs = !is_stored}));
     ClientState& client = links_.get_client(link);
     // An eviction before its first job would cancel the submission's reservation.
     const auto* submission = queue_.get_ledger().find_submission(client.submission_id);
@@ -229,7 +228,7 @@ void ClientService::confirm_requests(LinkId link, const wire::CommitRequestT& re
   const bool needs_store = sessions_.has_detached_session(links_.get_client(link).submission_id) &&
                            request.request_count != 0 && !request.has_more;
   const auto confirm = [this, send_answer, needs_store] {
-    needs_store ? queue_.get_recorder().run_after_store(send_answer) : send_answer(true);
+    needs_store ? queue_.get_recorder().run_after_attempt(send_answer) : send_answer(true);
   };
   // The commit must cover the throttled aborts.
   if (request.has_more || links_.get_client(link).abort_count > kMaxUnthrottledAbortCount) {
@@ -280,6 +279,7 @@ void ClientService::on_link_closed(LinkId link, CloseReason reason, const std::s
   auto entry = links_.get_clients().extract(link);
   if (!entry) return;
   nodes_.get_joins().remove_request(link);
+  queue_writers_.remove_link(link);
   ClientState& client = entry.mapped();
   queries_.remove_watcher(link, client);
   const SubmissionId submission_id = client.submission_id;

@@ -13,6 +13,7 @@
 #pragma once
 
 #include "core/admission/job_queries.hpp"
+#include "core/admission/remote_queue_writers.hpp"
 #include "core/admission/tree_nodes.hpp"
 
 namespace banyan {
@@ -83,6 +84,7 @@ class ClientService : private LinkHandler {
       [this](LinkId link, const std::string& detail) { close_link(link, detail); }};
   TreeStopper stopper_{root_, queue_, ports_, links_, sessions_};
   JobQueries queries_{queue_, links_, stopper_};
+  RemoteQueueWriters queue_writers_{queue_, links_};
   Dispatcher<LinkId> requests_;
   Timer heartbeat_timer_{root_.control_tree.mesh.get_scheduler()};
   Timer eviction_timer_{root_.control_tree.mesh.get_scheduler()};

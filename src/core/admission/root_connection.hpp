@@ -52,6 +52,7 @@ class RootConnection : private LinkHandler {
   // Starts a search, unless there is a link or one is in progress.
   void connect_to_root();
   bool is_connected() const { return root_link_ != 0; }
+  bool is_searching() const { return search_timer_.is_pending(); }
   // Of the last root that has answered.
   const wire::TreeDescriptionT& get_description() const { return description_; }
   // Dropped without a link.

@@ -4,37 +4,36 @@
 
 #include "core/admission/client_timing.hpp"
 #include "wire/client_relay_generated.h"
+#include "wire/queue_writer_generated.h"
 
 namespace banyan {
 namespace {
 
 constexpr const char* kStopKey = "stop";
+// The last request of a `banyan stop`. A stop for a signal has none.
+constexpr const char* kRequestKey = "stop_request";
 // Longer than one outage.
 constexpr std::chrono::seconds kLogReceiptTimeout{5};
 constexpr std::chrono::milliseconds kHandoverInterval{500};
+// Of kHandoverInterval, until a client of another release gets a refusal.
+constexpr uint32_t kMaxFailedStoreCheckCount = 20;
 
 }  // namespace
 
 void TreeStopper::add_handlers(Dispatcher<LinkId>& requests) {
   requests.add_handler<wire::StopRequest>([this](LinkId link, const wire::StopRequest& request) {
     links_.get_client(link).has_requested_stop = true;
-    links_.get_client(link).accepts_queue = request.keeps_queue();
-    has_stop_request_ = true;
     if (request.keeps_queue() && is_stopping_ && !keeps_queue_) {
       links_.send_frame(link,
                         make_frame(wire::SubmissionRefusedT{
                             .reason = "another banyan stop is already ending the queued jobs"}));
       return;
     }
-    // A plain stop gives up the queue that nobody has been able to store.
-    if (!request.keeps_queue()) awaits_queue_receipt_ = false;
+    links_.get_client(link).awaits_stored_queue = request.keeps_queue();
+    root_.control_tree.records.set_record(
+        kRequestKey, make_frame(wire::StopRequestT{.keeps_queue = request.keeps_queue()}));
     stop_tree(request.keeps_queue() ? "banyan stop --keep-queue" : "banyan stop",
               request.keeps_queue());
-    if (request.keeps_queue()) awaits_queue_receipt_ = true;
-  });
-  requests.add_handler<wire::QueueReceipt>([this](LinkId, const wire::QueueReceipt&) {
-    awaits_queue_receipt_ = false;
-    if (stop_timer_.is_pending()) stop_timer_.start({}, [this] { stop_daemons_once_saved(); });
   });
   requests.add_handler<wire::LogReceipt>([this](LinkId link, const wire::LogReceipt&) {
     uint32_t& pending_count = links_.get_client(link).pending_log_receipt_count;
@@ -102,22 +101,33 @@ void TreeStopper::store_final_queue() {
   stop_timer_.start({}, [this] { stop_daemons_once_saved(); });
 }
 
+const wire::StopRequest* TreeStopper::find_request() const {
+  const Frame* record = root_.control_tree.records.find_record(kRequestKey);
+  return record == nullptr ? nullptr : get_header<wire::StopRequest>(*record);
+}
+
+// A plain stop gives up a queue that nobody has been able to store.
 void TreeStopper::stop_daemons_once_saved() {
-  queue_.get_recorder().run_after_store([this](bool is_stored) {
-    is_stored || !awaits_queue_receipt_ ? stop_daemons_once_logged() : hand_over_queue();
+  queue_.get_recorder().run_after_attempt([this](bool is_stored) {
+    const wire::StopRequest* request = find_request();
+    const bool needs_store = request != nullptr && request->keeps_queue();
+    is_stored || !needs_store ? stop_daemons_once_logged() : report_unstored_queue();
   });
 }
 
-// If `banyan stop --keep-queue` cannot store it either, the tree remains until it is repeated.
-void TreeStopper::hand_over_queue() {
+// `banyan stop --keep-queue` then offers to write the store. The tree remains until a write
+// succeeds.
+void TreeStopper::report_unstored_queue() {
   for (auto& [link, client] : links_.get_clients()) {
-    if (!std::exchange(client.accepts_queue, false)) continue;
-    const std::string records = queue_.get_recorder().encode_snapshot();
-    for (size_t offset = 0; offset <= records.size(); offset += kAnswerPartBytes) {
-      const auto part = std::string_view(records).substr(offset, kAnswerPartBytes);
-      links_.send_frame(link,
-                        make_frame(wire::QueueContentT{.is_last = part.size() < kAnswerPartBytes},
-                                   Bytes::copy_from(as_byte_span(part))));
+    if (!client.awaits_stored_queue) continue;
+    const uint32_t check_count = client.failed_store_check_count++;
+    if (!client.has_other_version && check_count == 0) {
+      links_.send_frame(link, make_frame(wire::QueueStoreStateT{.is_stored = false}));
+    } else if (client.has_other_version && check_count == kMaxFailedStoreCheckCount) {
+      const std::string reason =
+          fmt::format("the tree cannot store its queue, and remains until it can: {}",
+                      queue_.get_recorder().describe_failure());
+      links_.send_frame(link, make_frame(wire::SubmissionRefusedT{.reason = reason}));
     }
   }
   stop_timer_.start(kHandoverInterval, [this] { stop_daemons_once_saved(); });
@@ -127,7 +137,7 @@ void TreeStopper::hand_over_queue() {
 // saved them, the tree remains until the log is writable or another `banyan stop` takes them.
 void TreeStopper::stop_daemons_once_logged() {
   const std::string lines = ports_.get_unwritten_events ? ports_.get_unwritten_events() : "";
-  if (lines.empty() || !has_stop_request_ || has_log_receipt_) {
+  if (lines.empty() || find_request() == nullptr || has_log_receipt_) {
     root_.shutdown.stop_subtree();
     return;
   }

@@ -37,7 +37,8 @@ class TreeStopper {
   void start_stopping();
   void store_final_queue();
   void stop_daemons_once_saved();
-  void hand_over_queue();
+  const wire::StopRequest* find_request() const;
+  void report_unstored_queue();
   void stop_daemons_once_logged();
 
   Root& root_;
@@ -48,8 +49,6 @@ class TreeStopper {
   bool is_stopping_ = false;
   bool keeps_queue_ = false;
   bool is_storing_final_queue_ = false;
-  bool awaits_queue_receipt_ = false;  // unless the root's own write succeeds
-  bool has_stop_request_ = false;
   bool has_log_receipt_ = false;
   Timer stop_timer_{root_.control_tree.mesh.get_scheduler()};
   std::vector<std::function<void()>> log_receipt_tasks_;

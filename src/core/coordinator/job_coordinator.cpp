@@ -45,6 +45,11 @@ void JobCoordinator::add_vote_handlers() {
     ports_.run_before_start(key.job_id,
                             std::bind_front(&JobCoordinator::start_ranks, this, key.job_id,
                                             tree_.mesh.get_scheduler().get_time()));
+    // The launch timeout is for the nodes, and must not fail a job that waits for the queue store.
+    if (JobRun* run = runs_.find_run(key.job_id);
+        run != nullptr && run->awaits_prepared_vote() && run->failures.empty()) {
+      run->deadline_timer.cancel();
+    }
   });
   votes.add_handler<wire::JobStarted>([this](const VoteKey& key, const wire::JobStarted&) {
     JobRun* run = runs_.find_run(key.job_id);
@@ -86,6 +91,8 @@ void JobCoordinator::start_ranks(JobId job_id, TimePoint prepared_time) {
   JobRun* run = runs_.find_run(job_id);
   if (run == nullptr || !run->awaits_prepared_vote() || !run->failures.empty()) return;
   run->phase = RunPhase::kStarting;
+  run->deadline_timer.start_unless_pending(
+      run->launch_timeout, [this, run] { failure_handler_.handle_launch_timeout(*run); });
   run->preparation_time = prepared_time - run->creation_time;
   run->failures.set_sync_point(/*id=*/0, prepared_time);
   records_.save_record(*run);

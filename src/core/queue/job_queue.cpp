@@ -9,6 +9,8 @@ using std::chrono::milliseconds;
 
 namespace {
 
+constexpr std::chrono::seconds kMaxStoreDelayOfAttempt{10};
+
 template <typename Message>
 bool replace_job_id(Frame& frame, const wire::JobEntryT& entry) {
   auto message = unpack_header<Message>(frame);
@@ -57,15 +59,7 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
     const QueuedJob* job = context_.jobs.find_running_job(run_id);
     return job != nullptr && context_.ports.is_output_pending(job->entry.submission_id);
   };
-  // After a power loss, a job whose ranks have started must not count as one that never ran.
-  ports.run_before_start = [this](JobId run_id, std::function<void()> task) {
-    const QueuedJob* job = context_.jobs.find_running_job(run_id);
-    if (job != nullptr && context_.get_options(*job).is_detached) {
-      context_.recorder.run_after_store([task = std::move(task)](bool /*is_stored*/) { task(); });
-    } else {
-      task();
-    }
-  };
+  ports.run_before_start = std::bind_front(&JobQueue::run_after_stored_start, this);
   ports.get_environment = [this](JobId run_id) {
     const QueuedJob* job = context_.jobs.find_running_job(run_id);
     return job == nullptr ? std::vector<std::string>() : starter_.make_run_environment(*job);
@@ -76,6 +70,29 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
     admission_.schedule_admission();
   };
   return ports;
+}
+
+// After a power loss, a job whose ranks have started must not count as one that never ran.
+void JobQueue::run_after_stored_start(JobId run_id, std::function<void()> task) {
+  const QueuedJob* job = context_.jobs.find_running_job(run_id);
+  if (job == nullptr || !context_.get_options(*job).is_detached) {
+    task();
+    return;
+  }
+  context_.recorder.run_after_store(
+      [this, run_id, task = std::move(task), start_time = context_.scheduler.get_time()] {
+        const QueuedJob* held_job = context_.jobs.find_running_job(run_id);
+        // The nodes count an attempt's time from its preparation, so a new run must replace it.
+        if (held_job != nullptr && held_job->entry.spec->attempt_time_limit_ms != 0 &&
+            context_.scheduler.get_time() - start_time > kMaxStoreDelayOfAttempt &&
+            context_.root->jobs.get_phase_name(run_id) == "preparing") {
+          outcomes_.interrupt_job({.job_id = held_job->entry.job_id,
+                                   .exit_status = kLaunchFailureStatus,
+                                   .reason = "the queue store has delayed the start"});
+        } else {
+          task();
+        }
+      });
 }
 
 ChildAdmission::Ports JobQueue::make_child_ports() {
@@ -202,10 +219,12 @@ void JobQueue::start_recording() {
         .dead_nodes = context_.root->control_tree.mesh.get_view().dead_nodes.to_wire()};
   };
   context_.recorder.start_recording(
-      {.write_update = context_.ports.write_queue,
+      {.tree = &context_.root->control_tree,
+       .write_update = context_.ports.write_queue,
+       // The jobs are the other tree's now, so this one must not give them results.
+       .on_superseded = [this] { context_.root->shutdown.stop_subtree(); },
        .describe_nodes = describe_nodes,
-       .is_running = [this](JobId id) { return context_.jobs.find_run_id(id).has_value(); },
-       .run_after_commit = std::bind_front(&QueueContext::run_after_commit, &context_)});
+       .is_running = [this](JobId id) { return context_.jobs.find_run_id(id).has_value(); }});
 }
 
 void JobQueue::start_admission() {

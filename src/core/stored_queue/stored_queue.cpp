@@ -89,6 +89,19 @@ void collect_outcomes(const Frame& record, const std::function<bool(JobId)>& is_
   }
 }
 
+void append_result(JobId job_id, const StoredOutcome& outcome, wire::StoredResultsT& results,
+                   std::string& records) {
+  constexpr size_t kMaxResultsPerRecord = 1024;
+  constexpr size_t kMaxMessageSize = 2048;
+  results.statuses.emplace_back(job_id, outcome.exit_status);
+  results.messages.push_back(outcome.message.substr(0, kMaxMessageSize));
+  if (results.statuses.size() >= kMaxResultsPerRecord) flush_results(results, records);
+}
+
+void flush_results(wire::StoredResultsT& results, std::string& records) {
+  if (!results.statuses.empty()) append_record(records, make_frame(std::exchange(results, {})));
+}
+
 std::string describe_failed_dependency(JobId job_id, std::optional<int> exit_status) {
   return fmt::format("its dependency, job {}, {}", job_id,
                      exit_status ? fmt::format("has failed with status {}", *exit_status)

@@ -21,6 +21,12 @@ using StoredOutcomes = std::map<JobId, StoredOutcome>;
 void collect_outcomes(const Frame& record, const std::function<bool(JobId)>& is_selected,
                       StoredOutcomes& outcomes);
 
+// Adds the outcome to `results`, and flushes them once they fill a record.
+void append_result(JobId job_id, const StoredOutcome& outcome, wire::StoredResultsT& results,
+                   std::string& records);
+// Moves `results`, unless they are empty, to a record at the end of `records`.
+void flush_results(wire::StoredResultsT& results, std::string& records);
+
 // The reason of a job whose dependency has failed with exit_status, or else has no result.
 std::string describe_failed_dependency(JobId job_id, std::optional<int> exit_status);
 

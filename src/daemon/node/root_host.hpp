@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "core/topology/node_table.hpp"
-#include "daemon/event_log_directory.hpp"
+#include "event_log/event_log_directory.hpp"
 #include "os/process/process.hpp"
 #include "wire/launch_generated.h"
 #include "wire/successor_generated.h"

@@ -5,30 +5,18 @@
 #include <thread>
 
 namespace banyan {
-namespace {
 
-constexpr std::chrono::seconds kOwnerCheckInterval{2};
-
-}  // namespace
-
-QueueWriter::QueueWriter(asio::io_context& context, EventLogDirectory& log_directory,
-                         QueueOwner owner, uint32_t term, std::function<void()> on_superseded)
-    : context_(context),
-      log_directory_(log_directory),
-      owner_(owner),
-      on_superseded_(std::move(on_superseded)),
-      files_(owner, term) {}
-
-void QueueWriter::write_update(QueueUpdate update, std::function<void(bool)> on_written) {
+void QueueWriter::write_update(QueueUpdate update, ResultHandler on_result) {
   try {
     if (!has_thread_) std::thread([this] { serve_requests(); }).detach();
     has_thread_ = true;
-  } catch (const std::system_error&) {
-    asio::post(context_, std::bind_front(std::move(on_written), false));
+  } catch (const std::system_error& error) {
+    asio::post(context_,
+               std::bind_front(std::move(on_result), QueueWriteResult{.failure = error.what()}));
     return;
   }
   const std::lock_guard lock(mutex_);
-  request_ = {std::move(update), std::move(on_written)};
+  request_ = {std::move(update), std::move(on_result)};
   condition_.notify_one();
 }
 
@@ -38,20 +26,18 @@ void QueueWriter::serve_requests() {
   ::pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
   while (true) {
     std::unique_lock lock(mutex_);
-    condition_.wait_for(lock, kOwnerCheckInterval, [this] { return request_.has_value(); });
-    const std::optional<Request> request = std::exchange(request_, std::nullopt);
+    condition_.wait(lock, [this] { return request_.has_value(); });
+    const Request request = std::exchange(request_, std::nullopt).value_or(Request{});
     lock.unlock();
-    bool is_written = true;
+    QueueWriteResult result;
     try {
-      const QueueDirectory directory(get_tree_file_path(log_directory_.resolve_log_path()));
-      if (directory.is_superseded(owner_)) break;
-      if (request) files_.write_update(directory, request->update);
-    } catch (const std::exception&) {
-      is_written = false;
+      result = files_.write_update(get_tree_file_path(log_directory_.resolve_log_path()),
+                                   request.update);
+    } catch (const std::exception& error) {
+      result.failure = error.what();
     }
-    if (request) asio::post(context_, std::bind_front(request->on_written, is_written));
+    asio::post(context_, std::bind_front(request.on_result, std::move(result)));
   }
-  asio::post(context_, on_superseded_);
 }
 
 }  // namespace banyan

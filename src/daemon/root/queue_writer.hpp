@@ -6,34 +6,33 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "daemon/event_log_directory.hpp"
-#include "queue_store/queue_directory.hpp"
+#include "event_log/event_log_directory.hpp"
+#include "queue_store/queue_file_writer.hpp"
 
 namespace banyan {
 
-// The process exits without destroying it. The callbacks run on `context`.
+// The process exits without destroying it.
 class QueueWriter {
  public:
-  // The store is beside the event log. on_superseded runs if another tree has resumed the queue,
-  // and no write completes after that.
-  QueueWriter(asio::io_context& context, EventLogDirectory& log_directory, QueueOwner owner,
-              uint32_t term, std::function<void()> on_superseded);
+  using ResultHandler = std::function<void(const QueueWriteResult&)>;
 
-  // A QueueRecorder::WriteFunction.
-  void write_update(QueueUpdate update, std::function<void(bool)> on_written);
+  // The store is beside the event log.
+  QueueWriter(asio::io_context& context, EventLogDirectory& log_directory, QueueFileWriter files)
+      : context_(context), log_directory_(log_directory), files_(std::move(files)) {}
+
+  // A QueueWriterSet::WriteFunction. on_result runs on `context`.
+  void write_update(QueueUpdate update, ResultHandler on_result);
 
  private:
   struct Request {
     QueueUpdate update;
-    std::function<void(bool)> on_written;
+    ResultHandler on_result;
   };
 
-  void serve_requests();
+  [[noreturn]] void serve_requests();
 
   asio::io_context& context_;
   EventLogDirectory& log_directory_;
-  const QueueOwner owner_;
-  const std::function<void()> on_superseded_;
   bool has_thread_ = false;
   std::mutex mutex_;
   std::condition_variable condition_;

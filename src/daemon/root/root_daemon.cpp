@@ -4,6 +4,7 @@
 #include <asio/post.hpp>
 #include <filesystem>
 
+#include "core/admission/ensemble_sizes.hpp"
 #include "core/base/event_log.hpp"
 #include "core/base/version.hpp"
 #include "daemon/node/exit_reporter.hpp"
@@ -219,6 +220,7 @@ void RootDaemon::join_tree(const std::shared_ptr<const NodeTable>& table) {
     StoredQueue queue;
     queue.add_records(std::exchange(resumed_records_, {}));
     queue.move_to_tree(get_host_names(), get_wall_time_ms());
+    import_ensemble_sizes(root_->control_tree.records, queue);
     queue_.import_queue(*root_, std::move(queue), [this, table] { start_resident_tree(*table); });
     return;
   }

@@ -56,7 +56,7 @@ class RootDaemon {
   // Submitting and terminating jobs (root_jobs.cpp).
   void add_request_handlers();
   JobQueue::Ports make_queue_ports();
-  void write_queue(QueueUpdate update, std::function<void(bool)> on_written);
+  void write_queue(QueueUpdate update, QueueWriter::ResultHandler on_result);
   void watch_slurm_job(wire::SpawnMethod spawn_method);
   void watch_successor_sigterm();
   void check_slurm_termination();

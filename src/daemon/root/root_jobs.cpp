@@ -58,16 +58,18 @@ JobQueue::Ports RootDaemon::make_queue_ports() {
           .get_host_names = std::bind_front(&RootDaemon::get_host_names, this)};
 }
 
-void RootDaemon::write_queue(QueueUpdate update, std::function<void(bool)> on_written) {
+void RootDaemon::write_queue(QueueUpdate update, QueueWriter::ResultHandler on_result) {
   if (!queue_writer_) {
     const wire::TreeDescriptionT& tree = clients_->get_description();
-    // The jobs are the other tree's now, so this one must not give them results.
-    const auto on_superseded = [this] { root_->shutdown.stop_subtree(); };
-    queue_writer_.emplace(process_.context, process_.event_log.get_directory(),
-                          QueueOwner{tree.queue_id, tree.queue_generation},
-                          process_.mesh->get_view().get_term(), on_superseded);
+    const bool is_on_launch_host =
+        process_.mesh->get_view().get_term() == 0 || tree_options_.spawn_method == wire::SpawnMethod::Local;
+    queue_writer_.emplace(
+        process_.context, process_.event_log.get_directory(),
+        QueueFileWriter({tree.queue_id, tree.queue_generation}, process_.bootstrap->get_key(),
+                        is_on_launch_host ? QueueFileWriter::Location::kStoreHost
+                                      : QueueFileWriter::Location::kAnyHost));
   }
-  queue_writer_->write_update(std::move(update), std::move(on_written));
+  queue_writer_->write_update(std::move(update), std::move(on_result));
 }
 
 void RootDaemon::watch_slurm_job(wire::SpawnMethod spawn_method) {

@@ -107,11 +107,11 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
   monitor_loop_.schedule_task({}, [this] { membership_->end_startup(); });
 }
 
-QueueRecorder::WriteFunction ResidentRoot::make_queue_writer() {
+QueueWriterSet::WriteFunction ResidentRoot::make_queue_writer() {
   if (!store_.write_update) return {};
-  return [this](QueueUpdate update, const std::function<void(bool)>& on_written) {
-    store_.write_update(get_term(), std::move(update), [this, on_written] {
-      if (process_.is_alive()) main_loop_.schedule_task({}, [on_written] { on_written(true); });
+  return [this](QueueUpdate update, const auto& on_result) {
+    store_.write_update(get_term(), std::move(update), [this, on_result] {
+      if (process_.is_alive()) main_loop_.schedule_task({}, [on_result] { on_result({}); });
     });
   };
 }

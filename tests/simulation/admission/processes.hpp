@@ -58,7 +58,7 @@ class ResidentRoot final : public TreeProcess {
   void request_joins(const Joins& joins);
   void flush_events(Checker& checker, const std::function<void(bool)>& on_flushed);
 
-  QueueRecorder::WriteFunction make_queue_writer();
+  QueueWriterSet::WriteFunction make_queue_writer();
 
   Store store_;
   std::vector<Event> unwritten_events_;

@@ -22,7 +22,7 @@ struct QueuePorts {
   // A run has ended, and its job waits again.
   std::function<void()> on_job_requeued = [] {};
   // Both only in a resident tree. Without the first, the queue ends with the tree.
-  QueueRecorder::WriteFunction write_queue;
+  QueueWriterSet::WriteFunction write_queue;
   std::function<std::vector<std::string>()> get_host_names;
 };
 

@@ -1,43 +1,50 @@
 #include "core/queue/state/queue_recorder.hpp"
 
 #include "core/job/result_message.hpp"
+#include "core/stored_queue/stored_queue.hpp"
 
 namespace banyan {
 namespace {
 
 using namespace std::chrono_literals;
 
-// A blocked file system delays submissions and starts once, for this long.
-constexpr Duration kWriteTimeout = 2s;
+// After this long, a command offers to write the store itself.
+constexpr Duration kAttemptTimeout = 2s;
+// Both this and kMaxRetryInterval are well within the wait of a resume that has claimed the store.
+constexpr Duration kCheckInterval = 2s;
+// The ledger remembers at least 128 attached jobs, and a new root stores those again.
+constexpr Duration kAttachedResultDelay = 50ms;
 constexpr Duration kMinRetryInterval = 500ms;
-constexpr Duration kMaxRetryInterval = 30s;
+constexpr Duration kMaxRetryInterval = 4s;
 // Per task, so that a death does not wait for a whole snapshot.
 constexpr size_t kSnapshotStepJobCount = 512;
 // The appended records may exceed the snapshot by this much.
 constexpr size_t kSlackBytes = size_t{4} << 20;
 // Of the changes that accumulate behind a blocked write.
 constexpr size_t kMaxBacklogBytes = size_t{32} << 20;
-constexpr size_t kMaxResultsPerRecord = 1024;
-constexpr size_t kMaxMessageSize = 2048;
-
-void add_result(const wire::JobEntryT& job, wire::StoredResultsT& results) {
-  results.statuses.emplace_back(job.job_id, job.result->exit_status);
-  results.messages.push_back(describe_result(*job.result).substr(0, kMaxMessageSize));
-}
-
-void flush_results(wire::StoredResultsT& results, std::string& records) {
-  if (!results.statuses.empty()) append_record(records, make_frame(std::exchange(results, {})));
-}
 
 }  // namespace
 
 QueueRecorder::QueueRecorder(Scheduler& scheduler, JobLedger& ledger)
-    : ledger_(ledger), write_timer_(scheduler), timeout_timer_(scheduler) {}
+    : ledger_(ledger),
+      writers_(scheduler),
+      write_timer_(scheduler),
+      idle_timer_(scheduler),
+      timeout_timer_(scheduler) {}
 
 void QueueRecorder::start_recording(Ports ports) {
   if (ports_) return;
+  writers_.attach_tree(*ports.tree, ports.on_superseded);
+  writers_.add_writer("the root", ports.write_update);
   ports_ = std::move(ports);
   schedule_write();
+}
+
+QueueWriterSet::WriterId QueueRecorder::add_writer(std::string name,
+                                                   QueueWriterSet::WriteFunction write_update) {
+  const auto id = writers_.add_writer(std::move(name), std::move(write_update));
+  if (has_failed_ && !is_writing_) write_timer_.start({}, [this] { start_write(); });
+  return id;
 }
 
 bool QueueRecorder::is_recorded(const wire::JobEntryT& job) const {
@@ -54,24 +61,34 @@ void QueueRecorder::record_new_job(const wire::JobEntryT& job) {
 
 void QueueRecorder::record_job(const wire::JobEntryT& job) {
   if (!is_recorded(job)) return;
-  if (!needs_snapshot_) append_job(job, recorded_submissions_, update_.job_records);
+  if (!needs_snapshot_) append_job(job);
   schedule_write();
 }
 
+void QueueRecorder::add_result(const wire::JobEntryT& job) {
+  append_result(job.job_id, {job.result->exit_status, describe_result(*job.result)}, results_,
+                update_.result_records);
+}
+
 void QueueRecorder::record_result(const wire::JobEntryT& job) {
-  if (!is_recorded(job)) return;
-  if (!has_failed_) add_result(job, results_);
-  if (results_.statuses.size() >= kMaxResultsPerRecord) {
-    flush_results(results_, update_.result_records);
+  if (!ports_) return;
+  const bool is_first_result = results_.statuses.empty();
+  if (update_.result_records.size() < kMaxBacklogBytes) add_result(job);
+  if (is_recorded(job)) {
+    record_job(job);
+  } else if (is_first_result && idle_timer_.is_pending()) {
+    schedule_next_write();
   }
-  record_job(job);
 }
 
 void QueueRecorder::record_attached_result(const wire::JobEntryT& job) {
   if (!ports_) return;
-  wire::StoredResultsT results;
-  add_result(job, results);
-  if (!needs_snapshot_) flush_results(results, update_.job_records);
+  if (!needs_snapshot_) {
+    wire::StoredResultsT results;
+    append_result(job.job_id, {job.result->exit_status, describe_result(*job.result)}, results,
+                  update_.job_records);
+    flush_results(results, update_.job_records);
+  }
   schedule_write();
 }
 
@@ -90,9 +107,9 @@ void QueueRecorder::request_snapshot() {
 
 // The store has no result of a job that the ledger has forgotten, so a submission's record lists
 // only the dependencies that are unfinished.
-void QueueRecorder::append_job(const wire::JobEntryT& job, std::set<SubmissionId>& submission_ids,
-                               std::string& records) {
-  if (submission_ids.insert(job.submission_id).second) {
+void QueueRecorder::append_job(const wire::JobEntryT& job) {
+  std::string& records = update_.job_records;
+  if (recorded_submissions_.insert(job.submission_id).second) {
     wire::SubmissionEntryT submission = ledger_.find_submission(job.submission_id)->entry;
     std::erase_if(submission.options->dependency_ids, [this](JobId job_id) {
       const wire::JobEntryT* dependency = ledger_.find_job(job_id);
@@ -107,26 +124,18 @@ void QueueRecorder::append_job(const wire::JobEntryT& job, std::set<SubmissionId
   entry.is_interrupted = is_interrupted;
 }
 
-void QueueRecorder::append_state(std::string& records) const {
-  append_record(records, make_frame(ports_->describe_nodes()));
-  append_record(records, make_frame(wire::StoredOrderT{.last_order = ledger_.get_last_order()}));
-}
-
-std::string QueueRecorder::encode_snapshot() {
-  std::string records;
-  append_state(records);
-  std::set<SubmissionId> submission_ids;
-  for (const auto& [job_id, job] : ledger_.get_jobs()) {
-    if (is_recorded(job)) append_job(job, submission_ids, records);
-  }
-  return records;
+void QueueRecorder::append_state() {
+  append_record(update_.job_records, make_frame(ports_->describe_nodes()));
+  append_record(update_.job_records,
+                make_frame(wire::StoredOrderT{.last_order = ledger_.get_last_order()}));
 }
 
 void QueueRecorder::schedule_write() {
   ++change_count_;
   if (!is_writing_) {
+    idle_timer_.cancel();
     write_timer_.start_unless_pending({}, [this] { start_write(); });
-  } else if (update_.job_records.size() + update_.result_records.size() > kMaxBacklogBytes) {
+  } else if (update_.job_records.size() > kMaxBacklogBytes) {
     discard_changes();
   }
 }
@@ -147,9 +156,8 @@ bool QueueRecorder::extend_snapshot() {
   auto entry = jobs.lower_bound(*snapshot_cursor_);
   for (size_t count = 0; entry != jobs.end() && count < kSnapshotStepJobCount; ++entry, ++count) {
     const wire::JobEntryT& job = entry->second;
-    if (!is_recorded(job)) continue;
-    append_job(job, recorded_submissions_, update_.job_records);
-    if (needs_all_results_ && !job.spec) add_result(job, results_);
+    if (is_recorded(job)) append_job(job);
+    if (needs_all_results_ && !job.spec) add_result(job);
   }
   flush_results(results_, update_.result_records);
   snapshot_cursor_ = entry == jobs.end() ? std::nullopt : std::optional(entry->first);
@@ -157,6 +165,7 @@ bool QueueRecorder::extend_snapshot() {
 }
 
 void QueueRecorder::start_write() {
+  idle_timer_.cancel();
   if (needs_snapshot_ ||
       (!update_.is_snapshot && appended_size_bytes_ > snapshot_size_bytes_ + kSlackBytes)) {
     has_failed_ = false;
@@ -166,7 +175,7 @@ void QueueRecorder::start_write() {
     write_timer_.start({}, [this] { start_write(); });
     return;
   }
-  if (std::exchange(has_changed_nodes_, false)) append_state(update_.job_records);
+  if (std::exchange(has_changed_nodes_, false)) append_state();
   flush_results(results_, update_.result_records);
   if (update_.is_snapshot) {
     needs_all_results_ = false;
@@ -177,51 +186,70 @@ void QueueRecorder::start_write() {
   }
   is_writing_ = true;
   written_count_ = change_count_;
-  ports_->run_after_commit([this, update = std::exchange(update_, {})]() mutable {
-    timeout_timer_.start(kWriteTimeout, [this] {
+  ports_->tree->announcer.run_after_commit([this, update = std::exchange(update_, {})]() mutable {
+    timeout_timer_.start(kAttemptTimeout, [this] {
       has_timed_out_ = true;
       run_waiting_tasks();
     });
-    ports_->write_update(std::move(update), std::bind_front(&QueueRecorder::handle_write, this));
+    writers_.write_update(std::move(update), std::bind_front(&QueueRecorder::handle_write, this));
   });
 }
 
-void QueueRecorder::handle_write(bool is_written) {
+void QueueRecorder::handle_write(QueueWriterSet::Outcome outcome) {
   is_writing_ = false;
   has_timed_out_ = false;
   timeout_timer_.cancel();
-  if (is_written) {
+  has_failed_ = outcome == QueueWriterSet::Outcome::kFailed;
+  retry_interval_ = has_failed_
+                        ? std::clamp(2 * retry_interval_, kMinRetryInterval, kMaxRetryInterval)
+                        : Duration();
+  if (outcome == QueueWriterSet::Outcome::kWritten) {
     stored_count_ = written_count_;
-    retry_interval_ = {};
   } else {
+    // The files may have lost earlier changes too.
     discard_changes();
-    retry_interval_ = std::clamp(2 * retry_interval_, kMinRetryInterval, kMaxRetryInterval);
+    ++change_count_;
   }
-  if (stored_count_ != change_count_) {
-    write_timer_.start(retry_interval_, [this] { start_write(); });
-  }
+  schedule_next_write();
   run_waiting_tasks();
 }
 
-void QueueRecorder::discard_changes() {
-  has_failed_ = true;
-  needs_snapshot_ = true;
-  needs_all_results_ = true;
-  update_ = {};
-  results_ = {};
+void QueueRecorder::schedule_next_write() {
+  if (stored_count_ != change_count_) {
+    write_timer_.start(retry_interval_, [this] { start_write(); });
+    return;
+  }
+  const bool has_results = !results_.statuses.empty() || !update_.result_records.empty();
+  idle_timer_.start(has_results ? kAttachedResultDelay : kCheckInterval, [this] { start_write(); });
 }
 
-void QueueRecorder::run_after_store(std::function<void(bool)> task) {
-  waiting_tasks_.emplace_back(change_count_, std::move(task));
+void QueueRecorder::discard_changes() {
+  needs_snapshot_ = true;
+  needs_all_results_ = true;
+  update_.job_records = {};
+}
+
+void QueueRecorder::run_after_store(std::function<void()> task) {
+  store_tasks_.emplace_back(change_count_, std::move(task));
+  run_waiting_tasks();
+}
+
+void QueueRecorder::run_after_attempt(std::function<void(bool)> task) {
+  attempt_tasks_.emplace_back(change_count_, std::move(task));
   run_waiting_tasks();
 }
 
 void QueueRecorder::run_waiting_tasks() {
-  while (!waiting_tasks_.empty()) {
-    const bool is_stored = waiting_tasks_.front().first <= stored_count_;
+  while (!store_tasks_.empty() && store_tasks_.front().first <= stored_count_) {
+    const auto task = std::move(store_tasks_.front().second);
+    store_tasks_.pop_front();
+    task();
+  }
+  while (!attempt_tasks_.empty()) {
+    const bool is_stored = attempt_tasks_.front().first <= stored_count_;
     if (!is_stored && !has_failed_ && !has_timed_out_) return;
-    const auto task = std::move(waiting_tasks_.front().second);
-    waiting_tasks_.pop_front();
+    const auto task = std::move(attempt_tasks_.front().second);
+    attempt_tasks_.pop_front();
     task(is_stored);
   }
 }

@@ -1,4 +1,4 @@
-#include "daemon/event_log_directory.hpp"
+#include "event_log/event_log_directory.hpp"
 
 #include <fcntl.h>
 

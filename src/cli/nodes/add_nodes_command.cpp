@@ -5,6 +5,8 @@
 
 #include "cli/resident/live_nodes_file.hpp"
 #include "cli/resident/node_commands.hpp"
+#include "cli/resident/event_log.hpp"
+#include "cli/resident/store_process.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
@@ -196,6 +198,13 @@ int execute_add_nodes_command(const std::string& tree_path, const AddNodesReques
   spec.options->spare_node_count = 0;
   spec.options->spawn_faults.clear();
   spec.options->allows_missing_nodes = true;
+  // The directory may have been renamed since the tree's start.
+  if (const TreeFile& file = tree.get_tree_file();
+      !holds_tree(file.original_path, file.root.incarnation) &&
+      QueueDirectory(resolve_tree_path(tree_path))
+          .is_owned_by(get_queue_owner(tree.get_description()))) {
+    spec.options->event_log_path = get_event_log_path(tree_path);
+  }
   spec.launch_timeout_ms =
       std::chrono::ceil<std::chrono::milliseconds>(request.launch_timeout).count();
   spec.key = tree.get_tree_file().key;

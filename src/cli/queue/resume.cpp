@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "cli/queue/resumed_allocation.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/live_nodes_file.hpp"
 #include "cli/resident/tree_client.hpp"
@@ -157,6 +158,7 @@ ResumedQueue load_resumed_queue(const std::string& tree_path, bool assumes_ended
   const StoredQueue queue = read_store([&] {
     StoredQueue stored_queue = directory.read_queue(owner);
     add_outcomes(tree_path, stored_queue);
+    move_to_current_allocation(stored_queue);
     return stored_queue;
   });
   return {

@@ -68,9 +68,9 @@ void QueueTakeover::publish_tree(const TreeFile& tree,
   const auto complete_start = [&] {
     if (on_created) on_created();
     // Every root of a tree of local nodes is on this host.
-    if (spawn_method_ == wire::SpawnMethod::Local || spawn_method_ == wire::SpawnMethod::Fork) return;
-    // At the end of an allocation, the root still has a queue to store.
-    fork_store_process(tree, owner_, /*ignores_sigterm=*/spawn_method_ == wire::SpawnMethod::Slurm);
+    if (spawn_method_ != wire::SpawnMethod::Local && spawn_method_ != wire::SpawnMethod::Fork) {
+      fork_store_process(tree, owner_);
+    }
   };
   if (owner_.generation == kFirstGeneration) {
     create_tree_file(tree_path_, tree, [&] {

@@ -10,10 +10,10 @@
 
 #include "cli/launch/root_process.hpp"
 #include "cli/resident/event_log.hpp"
+#include "cli/stdio/termination_signals.hpp"
 #include "event_log/event_log_directory.hpp"
 #include "os/process/scheduler_signals.hpp"
 #include "queue_store/queue_file_writer.hpp"
-#include "wire/client_relay_generated.h"
 #include "wire/queue_writer_generated.h"
 
 namespace banyan::cli {
@@ -123,14 +123,15 @@ QueueOwner get_queue_owner(const wire::TreeDescriptionT& tree) {
   return {tree.queue_id, tree.queue_generation};
 }
 
-void fork_store_process(const TreeFile& tree, const QueueOwner& owner, bool ignores_sigterm) {
+void fork_store_process(const TreeFile& tree, const QueueOwner& owner) {
   fork_detached_process("writer of the queue store", /*kept_descriptors=*/{}, [&] {
     // A caller that reads the stderr of `banyan start` waits until every copy is closed.
     ::dup2(STDOUT_FILENO, STDERR_FILENO);
     ::prctl(PR_SET_NAME, kProcessName);
     std::signal(SIGPIPE, SIG_IGN);
+    // `banyan start` is deferring them.
+    for (const int signal_number : list_termination_signals()) std::signal(signal_number, SIG_DFL);
     os::tolerate_scheduler_signals();
-    if (ignores_sigterm) std::signal(SIGTERM, SIG_IGN);
     return run_store_process(tree, owner);
   });
 }

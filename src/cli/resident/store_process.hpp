@@ -11,7 +11,7 @@ QueueOwner get_queue_owner(const wire::TreeDescriptionT& tree);
 
 // For `banyan start`, whose host may be the only one that has the store. The process lasts as long
 // as the tree.
-void fork_store_process(const TreeFile& tree, const QueueOwner& owner, bool ignores_sigterm);
+void fork_store_process(const TreeFile& tree, const QueueOwner& owner);
 
 // For a command whose root has failed to store the queue: runs such a process until any writer has
 // synced the changes so far. Returns why that has failed or timed out.

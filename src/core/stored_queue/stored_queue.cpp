@@ -108,6 +108,29 @@ std::string describe_failed_dependency(JobId job_id, std::optional<int> exit_sta
                                  : "has ended with its tree");
 }
 
+std::vector<std::string> get_job_environment(const wire::JobEntryT& job,
+                                             const wire::SubmissionEntryT& submission) {
+  std::vector<std::string> variables = submission.environment;
+  variables.resize(job.variable_count);
+  for (size_t index = 0; index < job.variable_indexes.size(); ++index) {
+    variables.at(job.variable_indexes[index]) = job.spec->environment.at(index);
+  }
+  return variables;
+}
+
+void set_job_environment(wire::JobEntryT& job, std::vector<std::string> variables,
+                         const wire::SubmissionEntryT& submission) {
+  const std::vector<std::string>& shared_variables = submission.environment;
+  job.variable_count = variables.size();
+  job.variable_indexes = {};
+  job.spec->environment = std::vector<std::string>();
+  for (uint32_t index = 0; index < variables.size(); ++index) {
+    if (index < shared_variables.size() && variables[index] == shared_variables[index]) continue;
+    job.variable_indexes.push_back(index);
+    job.spec->environment.push_back(std::move(variables[index]));
+  }
+}
+
 void StoredQueue::add_record(const Frame& record) {
   if (auto job = unpack_record<wire::JobEntryT>(record)) {
     check_job(*job);
@@ -149,13 +172,7 @@ void StoredQueue::append_jobs(StoredQueue other) {
     const auto [entry, is_new] = submissions.try_emplace(job.submission_id, submission);
     // The two records of the submission may share different variables.
     if (job.spec && !is_new && entry->second.environment != submission.environment) {
-      std::vector<std::string> variables = submission.environment;
-      variables.resize(job.variable_count);
-      for (size_t index = 0; index < job.variable_indexes.size(); ++index) {
-        variables[job.variable_indexes[index]] = job.spec->environment[index];
-      }
-      job.spec->environment = std::move(variables);
-      job.variable_indexes = IndexSet({0, job.variable_count}).to_vector();
+      set_job_environment(job, get_job_environment(job, submission), entry->second);
     }
     job.order += last_order;
     jobs.emplace(job_id, std::move(job));
@@ -207,6 +224,18 @@ void StoredQueue::apply_outcomes(const StoredOutcomes& other_outcomes) {
       }
       return true;
     });
+  }
+}
+
+void StoredQueue::convert_environments(
+    const std::function<void(std::vector<std::string>&, std::span<const std::string>)>& convert) {
+  const auto old_submissions = submissions;
+  for (auto& [submission_id, submission] : submissions) convert(submission.environment, {});
+  for (auto& [job_id, job] : jobs) {
+    if (!job.spec) continue;
+    auto variables = get_job_environment(job, old_submissions.at(job.submission_id));
+    convert(variables, job.spec->explicit_variable_names);
+    set_job_environment(job, std::move(variables), submissions.at(job.submission_id));
   }
 }
 

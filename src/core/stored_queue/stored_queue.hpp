@@ -30,6 +30,12 @@ void flush_results(wire::StoredResultsT& results, std::string& records);
 // The reason of a job whose dependency has failed with exit_status, or else has no result.
 std::string describe_failed_dependency(JobId job_id, std::optional<int> exit_status);
 
+// An unfinished job's entry has only the variables that differ from its submission's.
+std::vector<std::string> get_job_environment(const wire::JobEntryT& job,
+                                             const wire::SubmissionEntryT& submission);
+void set_job_environment(wire::JobEntryT& job, std::vector<std::string> variables,
+                         const wire::SubmissionEntryT& submission);
+
 // Every function that reads records throws std::runtime_error if they are malformed.
 struct StoredQueue {
   // A later record replaces that of the same job or submission.
@@ -43,6 +49,10 @@ struct StoredQueue {
   // Finishes the jobs that have an outcome. A dependency that this queue lacks, such as an attached
   // job, has ended with its tree unless it has one.
   void apply_outcomes(const StoredOutcomes& other_outcomes);
+  // Calls convert(variables, kept_names) with the whole environment of each unfinished job, and the
+  // names that its command line has set.
+  void convert_environments(
+      const std::function<void(std::vector<std::string>&, std::span<const std::string>)>& convert);
   // Renumbers the nodes for a tree of new_hosts, and sets the jobs' ages.
   void move_to_tree(std::span<const std::string> new_hosts, int64_t time_ms);
   std::string encode_records() const;

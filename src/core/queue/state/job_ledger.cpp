@@ -1,6 +1,7 @@
 #include "core/queue/state/job_ledger.hpp"
 
 #include "core/control/record_key.hpp"
+#include "core/stored_queue/stored_queue.hpp"
 #include "core/topology/job_map.hpp"
 
 namespace banyan {
@@ -80,26 +81,14 @@ wire::JobEntryT& JobLedger::add_job(SubmissionId submission_id, wire::JobSpecT s
     job.program = spec.programs.front()->arguments.front();
   }
   job.submission_time_ms = time_ms;
-  const std::vector<std::string>& shared_variables = submission.entry.environment;
-  std::vector<std::string> variables = std::exchange(spec.environment, {});
-  job.variable_count = variables.size();
-  for (uint32_t index = 0; index < variables.size(); ++index) {
-    if (index < shared_variables.size() && variables[index] == shared_variables[index]) continue;
-    job.variable_indexes.push_back(index);
-    spec.environment.push_back(std::move(variables[index]));
-  }
   job.spec = std::make_unique<wire::JobSpecT>(std::move(spec));
+  set_job_environment(job, std::move(job.spec->environment), submission.entry);
   save_job(job);
   return job;
 }
 
 std::vector<std::string> JobLedger::get_environment(const wire::JobEntryT& job) const {
-  std::vector<std::string> variables = submissions_.at(job.submission_id).entry.environment;
-  variables.resize(job.variable_count);
-  for (size_t index = 0; index < job.variable_indexes.size(); ++index) {
-    variables.at(job.variable_indexes[index]) = job.spec->environment.at(index);
-  }
-  return variables;
+  return get_job_environment(job, submissions_.at(job.submission_id).entry);
 }
 
 Duration JobLedger::get_age(JobId job_id) const { return records_->get_age(get_job_key(job_id)); }

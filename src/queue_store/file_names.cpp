@@ -29,7 +29,7 @@ std::optional<StoreFileName> parse_store_file_name(const fs::path& path) {
 }
 
 std::vector<StoreFileName> list_store_files(const std::string& directory,
-                                 const std::set<std::string_view>& kinds) {
+                                            const std::set<std::string_view>& kinds) {
   std::vector<StoreFileName> names;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     auto name = parse_store_file_name(entry.path());

@@ -49,8 +49,8 @@ class QueueDirectory {
 
   // The first generation creates the directory. Only one caller per generation succeeds.
   void add_owner(const QueueOwner& owner, const std::string& tree_file) const;
-  // Supersedes `owner` with a generation that repeats its tree file, unless `owner` is such a claim.
-  // No write of that tree succeeds afterwards. Returns the claim.
+  // Supersedes `owner` with a generation that repeats its tree file, unless `owner` is such a
+  // claim. No write of that tree succeeds afterwards. Returns the claim.
   QueueOwner claim_queue(const QueueOwner& owner) const;
   // For a running tree: adds its deleted file again, unless another queue or a later generation has
   // the directory.

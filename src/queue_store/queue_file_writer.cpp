@@ -118,10 +118,10 @@ void QueueFileWriter::append_results(const std::string& directory, const QueueUp
   if (!results_file_) {
     create_results_file(directory, update.file_number, update.result_records);
   } else if (update.is_snapshot || !update.result_records.empty()) {
-    results_file_->version = append_to_store_file(
-        fmt::format("{}/{}", directory, results_file_->name), owner_.queue_id,
-        results_file_->version, update.result_records,
-        update.is_snapshot ? Sync::kNow : Sync::kLater);
+    results_file_->version =
+        append_to_store_file(fmt::format("{}/{}", directory, results_file_->name), owner_.queue_id,
+                             results_file_->version, update.result_records,
+                             update.is_snapshot ? Sync::kNow : Sync::kLater);
   }
 }
 

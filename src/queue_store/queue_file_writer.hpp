@@ -11,8 +11,8 @@ namespace banyan {
 
 class QueueFileWriter {
  public:
-  // On the host that has created the store, whatever is at its path is the store, such as a restored
-  // backup. Elsewhere the path may name a copy, so the first write needs the update's
+  // On the host that has created the store, whatever is at its path is the store, such as a
+  // restored backup. Elsewhere the path may name a copy, so the first write needs the update's
   // store_identity.
   enum class Location : uint8_t { kStoreHost, kAnyHost };
 

@@ -50,14 +50,14 @@ void detach_from_launcher(const std::set<int>& kept_descriptors) {
 spawn::ForkSockets fork_node(const EntryPoints& entry_points, const wire::TreeSpecT& tree) {
   auto sockets = spawn::create_fork_sockets();
   fork_detached_process("watchdog", list_descriptors(sockets.second),
-               [&] { return entry_points.run_forked_node(tree, sockets.second); });
+                        [&] { return entry_points.run_forked_node(tree, sockets.second); });
   return std::move(sockets.first);
 }
 
 }  // namespace
 
 pid_t fork_detached_process(const std::string& name, const std::set<int>& kept_descriptors,
-                   const std::function<int()>& run_process) {
+                            const std::function<int()>& run_process) {
   const pid_t pid = os::check_result(::fork(), ("cannot fork the " + name).c_str());
   if (pid != 0) return pid;
   int exit_status = kLaunchFailureStatus;

@@ -3,9 +3,9 @@
 #include <csignal>
 #include <deque>
 
+#include "cli/resident/event_log.hpp"
 #include "cli/resident/live_nodes_file.hpp"
 #include "cli/resident/node_commands.hpp"
-#include "cli/resident/event_log.hpp"
 #include "cli/resident/store_process.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/text/diagnostic.hpp"

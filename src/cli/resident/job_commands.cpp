@@ -22,7 +22,7 @@
 #include "os/io/random.hpp"
 #include "os/io/system_error.hpp"
 #include "wire/launcher_generated.h"
-#include "wire/queue_writer_generated.h"
+#include "wire/queue_store_generated.h"
 
 namespace banyan::cli {
 namespace {

@@ -108,7 +108,8 @@ void QueueTakeover::replace_store(const TreeFile& tree) const {
     }
     directory_.add_owner(owner_, format_tree_file(tree));
   } catch (const std::runtime_error& error) {
-    print_diagnostic("banyan: no detached job starts until the tree has a queue store: {}\n", error.what());
+    print_diagnostic("banyan: no detached job starts until the tree has a queue store: {}\n",
+                     error.what());
   }
 }
 

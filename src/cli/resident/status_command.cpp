@@ -4,8 +4,8 @@
 #include <set>
 
 #include "cli/resident/commands.hpp"
-#include "cli/resident/status_output.hpp"
 #include "cli/resident/tree_client.hpp"
+#include "cli/status/status_output.hpp"
 #include "core/base/version.hpp"
 #include "core/job/rank_host.hpp"
 #include "net/local/frame_stream.hpp"

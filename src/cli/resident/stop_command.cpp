@@ -9,9 +9,10 @@
 #include "cli/resident/tree_client.hpp"
 #include "cli/stdio/termination_signals.hpp"
 #include "cli/text/diagnostic.hpp"
+#include "core/base/version.hpp"
 #include "event_log/event_line.hpp"
 #include "wire/client_relay_generated.h"
-#include "wire/queue_writer_generated.h"
+#include "wire/queue_store_generated.h"
 
 namespace banyan::cli {
 namespace {
@@ -83,6 +84,8 @@ void request_stop(const std::string& tree_path, bool keeps_queue, const EventLog
                     "not been stopped",
                     tree.get_description().version));
   }
+  // Only the root knows whether another stop has come first. One of another release does not say.
+  bool is_queue_kept = keeps_queue || tree.get_description().version == get_version();
   std::string queue_records;
   // A signal cannot withdraw the request, and the root needs a recipient for its events.
   const TerminationDeferral deferral;
@@ -120,6 +123,11 @@ void request_stop(const std::string& tree_path, bool keeps_queue, const EventLog
         if (!content->is_last()) return false;
         save_final_queue(log_sync, tree, std::exchange(queue_records, {}));
         tree.get_connection().send_frame(make_frame(wire::QueueReceiptT{}));
+      } else if (const auto* answer = get_header<wire::StopAccepted>(frame)) {
+        is_queue_kept = answer->keeps_queue();
+        if (is_queue_kept && !keeps_queue) {
+          print_diagnostic("banyan: the tree was already stopping, and keeps its queued jobs\n");
+        }
       } else if (frame.type == kFrameType<wire::QueueStoreState>) {
         throw_if_unstored(wait_for_stored_queue(tree, log_sync, kQueueWriteTimeout));
       } else if (const auto refusal = unpack_header<wire::SubmissionRefusedT>(frame)) {
@@ -130,11 +138,11 @@ void request_stop(const std::string& tree_path, bool keeps_queue, const EventLog
   } catch (const TreeLostError& error) {
     save_events();
     if (error.is_stop_confirmed && error.state == TreeLostError::State::kGone) {
-      record_stop(log_sync, tree, keeps_queue);
+      record_stop(log_sync, tree, is_queue_kept);
     }
     throw;
   }
-  record_stop(log_sync, tree, keeps_queue);
+  record_stop(log_sync, tree, is_queue_kept);
 }
 
 }  // namespace

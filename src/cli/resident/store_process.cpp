@@ -14,7 +14,7 @@
 #include "event_log/event_log_directory.hpp"
 #include "os/process/scheduler_signals.hpp"
 #include "queue_store/queue_file_writer.hpp"
-#include "wire/queue_writer_generated.h"
+#include "wire/queue_store_generated.h"
 
 namespace banyan::cli {
 namespace {
@@ -97,18 +97,20 @@ int run_temporary_store_process(const TreeClient& parent, const std::string& tre
   const TreeFile& tree = parent.get_tree_file();
   const QueueOwner owner = get_queue_owner(parent.get_description());
   const bool is_launch_host = parent.get_description().launch_host == asio::ip::host_name();
-  QueueFileWriter original_writer(owner, tree.key,
-                                  is_launch_host ? Location::kStoreHost : Location::kAnyHost);
-  QueueFileWriter own_writer(owner, tree.key, Location::kAnyHost);
+  // The directory may have been renamed, or be mounted elsewhere on this host.
+  const std::string& path =
+      QueueDirectory(tree.original_path).is_owned_by(owner, /*may_be_superseded=*/true)
+          ? tree.original_path
+          : tree_path;
+  const bool has_store = QueueDirectory(path).exists();  // a copy of the tree file has none
+  QueueFileWriter writer(owner, tree.key,
+                         is_launch_host && has_store ? Location::kStoreHost : Location::kAnyHost);
   TreeClient client(tree_path, tree, /*dead_nodes=*/{}, client_timing::kClientTimeout,
                     /*is_long_lived=*/false, /*check_interruption=*/{}, TreeRelease::kSame);
   serve_updates(
       client,
       [&](const QueueUpdate& update) {
-        QueueWriteResult result = original_writer.write_update(tree.original_path, update);
-        if (result.store_identity == 0 && !result.is_superseded) {
-          result = own_writer.write_update(tree_path, update);
-        }
+        QueueWriteResult result = writer.write_update(path, update);
         // Without the store, this process only waits for another writer.
         if (result.store_identity != 0 && result.error_number != 0) ::_exit(result.error_number);
         return result;

@@ -1,4 +1,4 @@
-// `banyan-store`: a client that writes the queue store whenever the root cannot (queue_writer.fbs).
+// `banyan-store`: a client that writes the queue store whenever the root cannot (queue_store.fbs).
 #pragma once
 
 #include "cli/resident/event_log_sync.hpp"

@@ -18,7 +18,7 @@ struct ClientState {
   bool has_other_version = false;
   bool knows_stable_protocol = false;
   bool has_requested_stop = false;
-  bool awaits_stored_queue = false;   // it has requested a stop that keeps the queue
+  bool awaits_stored_queue = false;       // it has requested a stop that keeps the queue
   uint32_t failed_store_check_count = 0;  // since that request
   uint32_t pending_log_receipt_count = 0;
   uint64_t abort_count = 0;

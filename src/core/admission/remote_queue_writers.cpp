@@ -1,6 +1,6 @@
 #include "core/admission/remote_queue_writers.hpp"
 
-#include "wire/queue_writer_generated.h"
+#include "wire/queue_store_generated.h"
 
 namespace banyan {
 
@@ -14,15 +14,15 @@ void RemoteQueueWriters::add_handlers(Dispatcher<LinkId>& requests) {
         std::exchange(writer->second.on_result,
                       {})({result.failure, result.store_identity, result.is_superseded});
       });
-  requests.add_handler<wire::QueueStoreQueryT>([this](LinkId link,
-                                                      const wire::QueueStoreQueryT& query) {
-    const auto send_answer = std::bind_front(&RemoteQueueWriters::send_store_state, this, link);
-    if (std::ranges::any_of(query.job_ids, [this](JobId id) { return may_be_detached(id); })) {
-      queue_.get_recorder().run_after_attempt(send_answer);
-    } else {
-      send_answer(true);
-    }
-  });
+  requests.add_handler<wire::QueueStoreQueryT>(
+      [this](LinkId link, const wire::QueueStoreQueryT& query) {
+        const auto send_answer = std::bind_front(&RemoteQueueWriters::send_store_state, this, link);
+        if (std::ranges::any_of(query.job_ids, [this](JobId id) { return may_be_detached(id); })) {
+          queue_.get_recorder().run_after_attempt(send_answer);
+        } else {
+          send_answer(true);
+        }
+      });
 }
 
 void RemoteQueueWriters::add_writer(LinkId link, const std::string& host) {

@@ -1,4 +1,4 @@
-// The root's side of queue_writer.fbs: clients that write the queue store, or wait for it.
+// The root's side of queue_store.fbs: clients that write the queue store, or wait for it.
 #pragma once
 
 #include "core/admission/client_links.hpp"

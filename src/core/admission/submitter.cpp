@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/admission/client_timing.hpp"
+#include "core/admission/unknown_outcome.hpp"
 #include "core/queue/state/input_history.hpp"
 #include "wire/job_spec_generated.h"
 
@@ -42,7 +43,9 @@ Submitter::Submitter(Scheduler& scheduler, RootConnection& connection, wire::Sub
     fail_jobs(failure.is_tree_gone
                   ? fmt::format("the root daemon on {} and all nodes have terminated", host)
                   : fmt::format("the root daemon on {} was silent for {} s, and no other answered",
-                                host, client_timing::kClientTimeout.count()));
+                                host, client_timing::kClientTimeout.count()),
+              /*may_jobs_continue=*/options_.is_detached ||
+                  (!failure.is_tree_gone && connection_.get_description().queue_id != 0));
   };
   connection.set_callbacks({.on_connected = [this] { open_session(); },
                             .on_frame = [this](const Frame& frame) { handle_frame(frame); },
@@ -189,7 +192,7 @@ void Submitter::handle_frame(const Frame& frame) {
     fail_jobs(refusal->reason);
   } else if (frame.type == kFrameType<wire::TreeStopped>) {
     connection_.close_links();
-    fail_jobs("the tree was stopped");
+    fail_jobs("the tree was stopped", /*may_jobs_continue=*/options_.is_detached);
   } else {
     callbacks_.on_frame(frame);
   }
@@ -240,14 +243,16 @@ void Submitter::handle_input_consumed(wire::InputConsumedT message) {
   callbacks_.on_frame(make_frame(message));
 }
 
-void Submitter::fail_jobs(const std::string& reason) {
+void Submitter::fail_jobs(const std::string& reason, bool may_jobs_continue) {
   failure_ = reason;
   uncommitted_requests_.clear();
   unsent_specs_.clear();
   unconfirmed_spec_bytes_ = 0;
   for (const auto& [job_id, job] : std::exchange(jobs_, {})) {
     callbacks_.on_frame(make_frame(wire::JobFinishedT{
-        .job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = reason}));
+        .job_id = job_id,
+        .exit_status = may_jobs_continue ? kUnknownOutcomeStatus : kLaunchFailureStatus,
+        .reason = may_jobs_continue ? reason + "; the job's outcome is unknown" : reason}));
   }
 }
 

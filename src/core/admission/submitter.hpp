@@ -80,7 +80,7 @@ class Submitter {
   bool accept_output(const wire::RankOutput& output);
   void handle_input_consumed(wire::InputConsumedT message);
   void send_receipt();
-  void fail_jobs(const std::string& reason);
+  void fail_jobs(const std::string& reason, bool may_jobs_continue = false);
 
   RootConnection& connection_;
   wire::SubmitOptionsT options_;

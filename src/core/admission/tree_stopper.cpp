@@ -4,7 +4,7 @@
 
 #include "core/admission/client_timing.hpp"
 #include "wire/client_relay_generated.h"
-#include "wire/queue_writer_generated.h"
+#include "wire/queue_store_generated.h"
 
 namespace banyan {
 namespace {
@@ -34,6 +34,8 @@ void TreeStopper::add_handlers(Dispatcher<LinkId>& requests) {
         kRequestKey, make_frame(wire::StopRequestT{.keeps_queue = request.keeps_queue()}));
     stop_tree(request.keeps_queue() ? "banyan stop --keep-queue" : "banyan stop",
               request.keeps_queue());
+    if (links_.get_client(link).has_other_version) return;
+    links_.send_frame(link, make_frame(wire::StopAcceptedT{.keeps_queue = keeps_queue_}));
   });
   requests.add_handler<wire::LogReceipt>([this](LinkId link, const wire::LogReceipt&) {
     uint32_t& pending_count = links_.get_client(link).pending_log_receipt_count;
@@ -111,7 +113,17 @@ void TreeStopper::stop_daemons_once_saved() {
   queue_.get_recorder().run_after_attempt([this](bool is_stored) {
     const wire::StopRequest* request = find_request();
     const bool needs_store = request != nullptr && request->keeps_queue();
-    is_stored || !needs_store ? stop_daemons_once_logged() : report_unstored_queue();
+    if (!is_stored && needs_store) {
+      report_unstored_queue();
+      return;
+    }
+    for (auto& [link, client] : links_.get_clients()) {
+      if (is_stored || !std::exchange(client.awaits_stored_queue, false)) continue;
+      links_.send_frame(link, make_frame(wire::SubmissionRefusedT{
+                                  .reason = "another banyan stop has ended the tree, although its "
+                                            "queue could not be stored"}));
+    }
+    stop_daemons_once_logged();
   });
 }
 

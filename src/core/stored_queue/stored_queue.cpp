@@ -44,13 +44,13 @@ class NodeTranslator {
     }
   }
 
-  // A host's nth node becomes its nth node.
+  // A host's nth node becomes its nth node. One that has replaced a dead node counts from the first.
   void translate_nodes(std::vector<wire::IndexRange>& ranges) const {
     IndexSet nodes;
     const IndexSet old_nodes({0, static_cast<uint32_t>(old_nodes_.size())});
     for (const NodeIndex node : (IndexSet::from_wire(ranges) & old_nodes).to_vector()) {
       const auto& [host_nodes, index] = old_nodes_[node];
-      if (index < host_nodes->size()) nodes.insert((*host_nodes)[index]);
+      if (!host_nodes->empty()) nodes.insert((*host_nodes)[index % host_nodes->size()]);
     }
     ranges = nodes.to_wire();
   }

@@ -61,13 +61,13 @@ JobQueue::Ports RootDaemon::make_queue_ports() {
 void RootDaemon::write_queue(QueueUpdate update, QueueWriter::ResultHandler on_result) {
   if (!queue_writer_) {
     const wire::TreeDescriptionT& tree = clients_->get_description();
-    const bool is_on_launch_host =
-        process_.mesh->get_view().get_term() == 0 || tree_options_.spawn_method == wire::SpawnMethod::Local;
+    const bool is_on_launch_host = process_.mesh->get_view().get_term() == 0 ||
+                                   tree_options_.spawn_method == wire::SpawnMethod::Local;
     queue_writer_.emplace(
         process_.context, process_.event_log.get_directory(),
         QueueFileWriter({tree.queue_id, tree.queue_generation}, process_.bootstrap->get_key(),
                         is_on_launch_host ? QueueFileWriter::Location::kStoreHost
-                                      : QueueFileWriter::Location::kAnyHost));
+                                          : QueueFileWriter::Location::kAnyHost));
   }
   queue_writer_->write_update(std::move(update), std::move(on_result));
 }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The port of a root that is killed while it syncs the queue store must refuse connections at once, and a blocked sync must not stop the queue.
+# The port of a root that is killed while it syncs the queue store must refuse connections at once, and no job may start before that sync.
 # The store is on a loop device whose image is on a frozen file system, so writes succeed and syncs block. CONTROL=1 does not freeze it.
 source "$(dirname "$0")/../support/disk.sh"
 exec </dev/null
@@ -11,7 +11,12 @@ root_pid=$("$BANYAN" status --tree inner/a.tree --json | grep -oP '"root_pid": *
 "$BANYAN" run --tree inner/a.tree --detach --output none --no-wait touch started || exit 2
 [ -n "$CONTROL" ] || fsfreeze --freeze disk || exit 2
 touch release
-timeout 10 sh -c 'until [ -e started ]; do sleep 0.02; done' || exit 1
+if [ -n "$CONTROL" ]; then
+  wait_until test -e started
+else
+  wait_until grep -q 'store_failed.*does not answer' inner/a.tree.log
+  [ ! -e started ] || exit 1
+fi
 kill -KILL "$root_pid"
 timeout 10 sh -c 'until grep -q election_started inner/a.tree.log; do sleep 0.02; done' || exit 2
 # Only the thread in the sync can keep the process.

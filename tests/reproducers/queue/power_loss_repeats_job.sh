@@ -13,7 +13,7 @@ touch release
 timeout 10 sh -c 'until grep -qs running starts; do sleep 0.02; done' || exit 2
 [ -z "$CONTROL" ] || sync --file-system disk
 mkdir recovered && cp disk.img recovered.img && mount -o loop recovered.img recovered || exit 2
-"$BANYAN" stop --tree disk/a.tree || exit 2
+"$BANYAN" stop --tree disk/a.tree && rm -r disk/a.tree.queue || exit 2
 touch resumed
 "$BANYAN" start --tree recovered/a.tree --resume --local-nodes 1 --ppn 1 || exit 1
 statuses=$(for job_id in "$finished_job" "$running_job" "$queued_job"; do "$BANYAN" wait --tree recovered/a.tree "$job_id"; echo $?; done | xargs)

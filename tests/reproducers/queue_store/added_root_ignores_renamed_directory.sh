@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The tree's directory is renamed, nodes are added, and one of them becomes the root. It must write the store and the log there:
 # a job that has succeeded must not run again after a power loss. CONTROL=1 adds the nodes before the rename.
 . "$(dirname "$0")/../support/resident_tree.sh"

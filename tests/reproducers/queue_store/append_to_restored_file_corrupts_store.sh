@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The directory of a running tree is restored from a backup that precedes the root's last snapshot, so its jobs file is the longer one.
 # A job that is confirmed after the restore must run after a power loss. CONTROL=1 takes the backup after that snapshot.
 . "$(dirname "$0")/../support/resident_tree.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The hosts share no file system, so the run directory is copied to the same path on each node, for the programs and the tree file.
 # After a failover, `stop --keep-queue` and `start --resume` on the launch host must keep the queue, or report that they cannot.
 # CONTROL=1 copies only the tree file.

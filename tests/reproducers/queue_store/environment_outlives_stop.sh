@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A job is submitted while the file system is full for the root's last write, so that `run --detach` stores it itself.
 # Its environment must leave the queue store at `stop`. CONTROL=1 never fills the file system.
 . "$(dirname "$0")/../support/resident_tree.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A plain `start` creates a tree while a `start --resume` at the same path waits for a slow host, and then fails.
 # The failed command must not change the new tree's store. CONTROL=1 omits that resume.
 . "$(dirname "$0")/../support/resident_tree.sh"

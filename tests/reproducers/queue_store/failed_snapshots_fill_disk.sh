@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The tree remembers 4,000 results. Its file system has 1 MiB free, which is less than the queue's snapshot, for 40 s.
 # The idle tree must not consume that space. CONTROL=1 leaves enough space for the snapshot.
 . "$(dirname "$0")/../support/namespaces.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # After `stop` has returned 0, no file may have the tree's key. CONTROL=1 uses a cold launch, which has no queue store.
 . "$(dirname "$0")/../support/namespaces.sh"
 mkdir run

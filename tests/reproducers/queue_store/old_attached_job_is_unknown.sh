@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # `wait` and `--after` must know a finished job, however old. Here it is an attached one, followed by 200 attached jobs
 # and by enough events to rotate the log twice. CONTROL=1 submits it with --detach.
 . "$(dirname "$0")/../support/resident_tree.sh"

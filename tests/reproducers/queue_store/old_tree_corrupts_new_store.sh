@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A run directory is removed and created again while its tree still runs a job, and a new tree starts in it.
 # The end of that job must not damage the new tree's queue store.
 # The new tree ends in a power loss, or with STOP=1 in `stop --keep-queue`.

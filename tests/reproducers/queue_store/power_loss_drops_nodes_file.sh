@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The power fails just after `nodes add` has returned. Every host refuses connections, so the resume must need no --assume-ended.
 # A copy of the block device stands for the disk after the power loss. CONTROL=1 syncs the file system before the copy.
 . "$(dirname "$0")/../support/resident_tree.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The quota of an NFS-like file system is exceeded for 2 s, in which a detached job ends. Much later
 # a queued job without --retries starts, and the tree loses power. After the resume that job must not run
 # again. CONTROL=1 never exceeds the quota.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # After a failover on hosts without a shared file system, `kill` and `wait` sync their results to the launch host's event log.
 # The power fails, a plain `start` renames the store, and the resume that it prints must not run those jobs.
 # CONTROL=1 resumes without the plain `start`.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # An ensemble without -n is interrupted, and its queue is resumed on twice the nodes. The rerun of a failed member, with the
 # original command and --member-indexes, must have the size of the other members, or be refused.
 # CONTROL=1 doubles the nodes with `nodes add`.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The directory of a running tree is lost and restored from a backup, which lacks one result.
 # The root can write there, so it must store later starts: a job without retries must not run again after a power loss.
 # CONTROL=1 takes the backup after that result.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A second login host rejects its own connections to the tree, and its mount of the shared directory has local locks only,
 # as with NFS's `nolock` or Lustre's `localflock`; an overlay mount stands for that. `start --resume` there, without
 # --assume-ended, must not run a job of the running tree again. CONTROL=1 uses the mount that shows the root's lock.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A queue is resumed in a second Slurm allocation on other hosts. Its job gets that allocation's SLURM_JOB_ID,
 # so it must not get the first one's node list. CONTROL=1 gives the second allocation the same hosts.
 . "$(dirname "$0")/../support/resident_tree.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # In its retry, a job submits its successor with `--after $BANYAN_JOB_ID`, while the root's writes to the store fail.
 # The job then succeeds, and the power fails. After the resume the successor must run.
 # CONTROL=1 submits the successor in the first attempt.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The tree's file system stalls, as during a snapshot, while a queued job's turn comes. The power fails before the stall ends.
 # That job has no --retries, so it must start only once. A copy of the block device stands for the disk after the power loss.
 # CONTROL=1 omits the stall.

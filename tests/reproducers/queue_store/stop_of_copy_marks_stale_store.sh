@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The tree's directory is copied while the tree runs, and all later commands name the copy's tree file, which stays valid.
 # After `stop --keep-queue` has returned 0, `start --resume` with the same --tree must continue the queue, or refuse the stale store.
 # CONTROL=1 names the original.

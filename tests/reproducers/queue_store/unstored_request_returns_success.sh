@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The tree's file system is full during a `run --detach` and a `kill`. The power then fails, and the queue is resumed.
 # A command that has returned 0 must keep its effect. CONTROL=1 never fills the file system.
 . "$(dirname "$0")/../support/namespaces.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The four highest of seven nodes, with a detached job, are suspended for 60 s. A `wait` for that job must not report
 # a failure if the job then finishes with 0. CONTROL=1 suspends them for 2 s.
 . "$(dirname "$0")/../support/namespaces.sh"

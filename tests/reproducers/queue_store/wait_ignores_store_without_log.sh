@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # After the tree's end, `wait` must take a result from the queue store, also if the event log has been removed.
 # CONTROL=1 keeps the log.
 . "$(dirname "$0")/../support/resident_tree.sh"

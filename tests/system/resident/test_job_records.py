@@ -30,7 +30,7 @@ def test_dead_tree_leaves_submissions_and_results(tree):
     assert read_job_ids(tree, "job_submitted") == {successful_id, failed_id, *lost_ids}
     tree.run_command("wait", successful_id).assert_success()
     tree.run_command("wait", successful_id, failed_id).assert_failure(3, "exited with status 3")
-    tree.run_command("wait", lost_ids[-1]).assert_failure(125, "has no result", "not running")
+    tree.run_command("wait", lost_ids[-1]).assert_failure(123, "has no result", "not running")
 
 
 def test_rotation_keeps_the_events_of_unfinished_jobs(tree):

@@ -331,7 +331,7 @@ def test_commands_store_what_the_root_cannot(tree, keeps_queue):
         tree.run_command("stop", "--keep-queue").assert_success()
     else:
         result = tree.run_command("run", "--detach", "--no-wait", "-n", 3, "true", prefix=prefix)
-        assert "1 confirmed job(s) are not stored" in result.assert_success().stderr
+        result.assert_failure(123, "1 job(s) are queued but not stored: File too large")
         tree.kill_processes()
     tree.resume_queue(*HOSTS)
     tree.run_command("wait", finished_job, *jobs).assert_success()

@@ -77,7 +77,7 @@ def test_wait_any_returns_one_job_and_its_status(tree):
     tree.kill_processes()
     result = tree.run_command("wait", "--any", jobs[2], jobs[1])
     assert result.assert_failure(3).stdout == f"{jobs[1]}\n"
-    assert tree.run_command("wait", "--any", jobs[2]).assert_failure(125).stdout == ""
+    assert tree.run_command("wait", "--any", jobs[2]).assert_failure(123).stdout == ""
 
 
 def test_kill_name_ends_only_the_jobs_of_that_name(tree):

@@ -37,8 +37,8 @@ class QueueRecorder {
   void record_nodes();
   // Replaces the stored records, which removes the environments of finished jobs.
   void request_snapshot();
-  // Runs `task`, possibly inline, once the changes so far are synced, however long that takes. Tasks
-  // run in order.
+  // Runs `task`, possibly inline, once the changes so far are synced, however long that takes.
+  // Tasks run in order.
   void run_after_store(std::function<void()> task);
   // Runs task(is_stored) likewise, or as soon as all writers have failed or a write is slow.
   void run_after_attempt(std::function<void(bool)> task);

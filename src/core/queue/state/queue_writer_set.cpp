@@ -3,14 +3,15 @@
 #include <fmt/ranges.h>
 
 #include "core/base/event_log.hpp"
-#include "wire/queue_writer_generated.h"
+#include "wire/queue_store_generated.h"
 
 namespace banyan {
 namespace {
 
 constexpr const char* kIdentityKey = "store_identity";
 constexpr uint64_t kFileNumbersPerTerm = 1'000'000'000;
-// It grows with each expiry, so that one of several writers completes on a file system of any speed.
+// It grows with each expiry, so that one of several writers completes on a file system of any
+// speed.
 constexpr std::chrono::seconds kWriteTimeout{5};
 
 }  // namespace
@@ -92,7 +93,8 @@ void QueueWriterSet::handle_result(WriterId id, const QueueWriteResult& result) 
   }
   if (result.store_identity != load_store_identity()) {
     tree_->records.set_record(
-        kIdentityKey, make_frame(wire::QueueStoreIdentityT{.store_identity = result.store_identity}));
+        kIdentityKey,
+        make_frame(wire::QueueStoreIdentityT{.store_identity = result.store_identity}));
   }
   if (std::exchange(has_logged_failure_, false)) {
     log_event(scheduler_, "store_recovered", {}, "{} writes the queue store", writer.name);

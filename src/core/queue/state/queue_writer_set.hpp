@@ -1,7 +1,7 @@
 // Selects the process that writes the queue store: the root, or else a client that has offered to.
 //
-// A writer keeps the role until it fails, hangs or leaves. The next one begins with a snapshot under
-// a higher file number, so a late write of its predecessor has no effect.
+// A writer keeps the role until it fails, hangs or leaves. The next one begins with a snapshot
+// under a higher file number, so a late write of its predecessor has no effect.
 #pragma once
 
 #include <map>
@@ -24,7 +24,8 @@ class QueueWriterSet {
   };
   using OutcomeHandler = std::function<void(Outcome)>;
 
-  explicit QueueWriterSet(Scheduler& scheduler) : scheduler_(scheduler), timeout_timer_(scheduler) {}
+  explicit QueueWriterSet(Scheduler& scheduler)
+      : scheduler_(scheduler), timeout_timer_(scheduler) {}
 
   // on_superseded runs if another tree has claimed the queue. No write completes after that.
   void attach_tree(ControlTree& tree, std::function<void()> on_superseded);
@@ -61,7 +62,7 @@ class QueueWriterSet {
   std::optional<WriterId> current_id_;
   WriterId last_id_ = 0;  // the writer of file_number_
   uint64_t file_number_ = 0;
-  OutcomeHandler on_outcome_;  // of the current writer's update
+  OutcomeHandler on_outcome_;   // of the current writer's update
   uint32_t timeout_count_ = 0;  // since the last success
   bool has_logged_failure_ = false;
   Timer timeout_timer_;

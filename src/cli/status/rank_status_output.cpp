@@ -1,4 +1,4 @@
-#include "cli/resident/rank_status_output.hpp"
+#include "cli/status/rank_status_output.hpp"
 
 #include <fmt/format.h>
 

@@ -1,11 +1,11 @@
-#include "cli/resident/status_output.hpp"
+#include "cli/status/status_output.hpp"
 
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 #include <numeric>
 
-#include "cli/resident/rank_status_output.hpp"
+#include "cli/status/rank_status_output.hpp"
 #include "core/base/host_ranges.hpp"
 #include "core/base/index_set.hpp"
 

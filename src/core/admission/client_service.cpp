@@ -283,8 +283,13 @@ void ClientService::on_link_closed(LinkId link, CloseReason reason, const std::s
   ClientState& client = entry.mapped();
   queries_.remove_watcher(link, client);
   const SubmissionId submission_id = client.submission_id;
-  const auto timeout = reason == CloseReason::kUnreachable ? client_timing::kSearchTimeout
-                                                           : client_timing::kReconnectTimeout;
+  Duration timeout = client_timing::kReconnectTimeout;
+  if (reason == CloseReason::kUnreachable) {
+    // With dropped packets, the link closes late.
+    const Duration silence = client.unanswered_heartbeat_count * client_timing::kHeartbeatInterval;
+    timeout = std::clamp<Duration>(client_timing::kUnreachableTimeout - silence, timeout,
+                                   client_timing::kSearchTimeout);
+  }
   sessions_.unlink_session(client, timeout / client_timing::kHeartbeatInterval, detail);
   if (reason == CloseReason::kRefused && sessions_.has_session(submission_id)) {
     sessions_.end_session(submission_id);

@@ -21,17 +21,17 @@ std::string get_absence_key(SubmissionId id) { return fmt::format("absence/{}", 
 
 }  // namespace
 
-// An absent launcher may have become reachable while there was no root, so it gets
-// kReconnectTimeout beyond its remaining time.
+// An absent launcher may have become reachable while there was no root, so its deadline is later by
+// kReconnectTimeout. It is the same for every new root.
 void ClientSessions::restore_session(SubmissionId submission_id) {
   const RecordStore& records = root_.control_tree.records;
   const std::string key = get_absence_key(submission_id);
   Duration timeout = client_timing::kSearchTimeout;
   if (records.find_record(key) != nullptr) {
     const Duration absence = client_timing::kReturnTimeout + records.get_age(key);
-    const Duration remaining_time =
-        std::max<Duration>(client_timing::kUnreachableTimeout - absence, Duration());
-    timeout = std::min<Duration>(timeout, remaining_time + client_timing::kReconnectTimeout);
+    timeout = std::clamp<Duration>(
+        client_timing::kUnreachableTimeout + client_timing::kReconnectTimeout - absence, Duration(),
+        timeout);
   }
   sessions_[submission_id] = {
       .max_absence_count = static_cast<uint32_t>(timeout / kHeartbeatInterval),

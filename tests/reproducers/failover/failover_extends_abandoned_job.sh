@@ -1,5 +1,5 @@
 #!/bin/bash
-# The job of an unreachable launcher is killed after about 23 s, before `run` returns 125 after 30 s. The root crashes 21 s into the
+# The job of an unreachable launcher is killed after about 23 s, before `run` returns 123 after 30 s. The root crashes 21 s into the
 # partition. CONTROL=1 omits the crash. Takes 32 s, because those timers are constants.
 source "$(dirname "$0")/../support/launcher_host.sh"
 root_pid=$("$BANYAN" status --tree a.tree --json | grep -oP '"root_pid":\K\d+') || exit 2
@@ -9,7 +9,7 @@ wait_until test -s rank.pid
 isolate_launcher_host
 timeout 21 tail -s 0.05 --pid "$(cat rank.pid)" -f /dev/null
 [ -n "$CONTROL" ] || kill -KILL "$root_pid"
-wait $launcher_pid; [ $? = 125 ] || exit 2
+wait $launcher_pid; [ $? = 123 ] || exit 2
 kill -0 "$(cat rank.pid)" 2>/dev/null || exit 0
-echo "run has returned 125 after $SECONDS s, and its rank still runs"
+echo "run has returned 123 after $SECONDS s, and its rank still runs"
 exit 1

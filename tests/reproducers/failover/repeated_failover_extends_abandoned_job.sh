@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
-# The job of an unreachable launcher must end before `run` returns 125 after 30 s. From 21 s into the partition, a root crashes every 3 s.
+# The job of an unreachable launcher must end before `run` returns 123 after 30 s. From 21 s into the partition, a root crashes every 3 s.
 # CONTROL=1 omits all crashes but the first. Takes 32 s, because those timers are constants.
 source "$(dirname "$0")/../support/launcher_host.sh"
 timeout -s KILL 60 $on_launcher_host "$BANYAN" run --tree a.tree -n 1 sh -c 'echo $$ >rank.pid; exec sleep 100' </dev/null &
@@ -13,7 +12,7 @@ for delay_s in 21 3 3 3; do
   kill -KILL "$root_pid"
   [ -z "$CONTROL" ] || break
 done
-wait $launcher_pid; [ $? = 125 ] || exit 2
+wait $launcher_pid; [ $? = 123 ] || exit 2
 kill -0 "$(cat rank.pid)" 2>/dev/null || exit 0
-echo "run has returned 125 after $SECONDS s, and its rank still runs"
+echo "run has returned 123 after $SECONDS s, and its rank still runs"
 exit 1

@@ -331,7 +331,8 @@ def test_commands_store_what_the_root_cannot(tree, keeps_queue):
         tree.run_command("stop", "--keep-queue").assert_success()
     else:
         result = tree.run_command("run", "--detach", "--no-wait", "-n", 3, "true", prefix=prefix)
-        result.assert_failure(123, "1 job(s) are queued but not stored: File too large")
+        assert result.exit_status == 123
+        assert "1 job(s) are queued but not stored: File too large" in result.stderr
         tree.kill_processes()
     tree.resume_queue(*HOSTS)
     tree.run_command("wait", finished_job, *jobs).assert_success()

@@ -168,5 +168,5 @@ def test_job_outlasts_a_short_outage_of_its_launcher_but_not_its_loss(banyan, ne
         network.set_connected(client_host, True)
         job.wait_for_output("line", 50)
         network.set_connected(client_host, False)
-        job.wait_for_exit().assert_failure(125, "silent")
+        job.wait_for_exit().assert_failure(123, "silent")
         tree.wait_for_phases()

@@ -44,7 +44,8 @@ class NodeTranslator {
     }
   }
 
-  // A host's nth node becomes its nth node. One that has replaced a dead node counts from the first.
+  // A host's nth node becomes its nth node. One that has replaced a dead node counts from the
+  // first.
   void translate_nodes(std::vector<wire::IndexRange>& ranges) const {
     IndexSet nodes;
     const IndexSet old_nodes({0, static_cast<uint32_t>(old_nodes_.size())});

@@ -2,16 +2,14 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <thread>
 
 #include "cli/queue/resumed_allocation.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/live_nodes_file.hpp"
 #include "cli/resident/tree_client.hpp"
-#include "cli/text/diagnostic.hpp"
+#include "cli/resident/tree_end.hpp"
 #include "cli/text/usage_error.hpp"
 #include "core/base/host_ranges.hpp"
-#include "core/heartbeat/timing.hpp"
 #include "os/io/liveness_lock.hpp"
 
 namespace banyan::cli {
@@ -19,7 +17,6 @@ namespace {
 
 // Longer than a failover and an outage.
 constexpr std::chrono::seconds kProbeTimeout{6};
-constexpr std::chrono::milliseconds kKillDuration{500};
 constexpr size_t kMaxHostRangeCount = 16;
 
 // Turns the store's errors into UsageError.
@@ -122,8 +119,7 @@ QueueOwner claim_ended_queue(const std::string& tree_path, const TreeFile& tree,
       std::ranges::any_of(queue.jobs, [](const auto& job) { return job.second.is_interrupted; });
   if (tree.loopback_scope && !sign && !may_have_lost_ranks) return claim;
   if (queue.count_unfinished_jobs() == 0) return claim;
-  print_diagnostic("banyan: waiting for the leases of the previous tree's ranks to expire\n");
-  std::this_thread::sleep_for(membership::kLeaseDuration + kKillDuration);
+  wait_for_claimed_tree();
   return claim;
 }
 

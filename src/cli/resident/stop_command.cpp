@@ -7,6 +7,7 @@
 #include "cli/resident/live_nodes_file.hpp"
 #include "cli/resident/store_process.hpp"
 #include "cli/resident/tree_client.hpp"
+#include "cli/resident/tree_end.hpp"
 #include "cli/stdio/termination_signals.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "core/base/version.hpp"
@@ -170,6 +171,7 @@ int execute_stop_command(const std::string& tree_path, bool keeps_queue) {
                       "is now {}; stop that one if the silent hosts are still running",
                       error.what(), new_path));
     }
+    if (!error.is_stop_confirmed) ensure_tree_end(file_path, tree);
     print_diagnostic("banyan: {}\n", error.what());
     // `start --resume` must then ask the added nodes too.
     if (!error.is_stop_confirmed) removed_paths.pop_back();

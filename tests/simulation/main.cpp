@@ -15,6 +15,7 @@ namespace {
 constexpr const char* kAdmissionCase = "admission";
 constexpr const char* kAdmissionOverlapCase = "admission-overlap";
 constexpr const char* kAdmissionResumeCase = "admission-resume";
+constexpr const char* kDiskFaultsCase = "admission-disk-faults";
 constexpr const char* kAdmissionJoinsCase = "admission-joins";
 constexpr const char* kChildJobsCase = "child-jobs";
 constexpr const char* kJoinPartitionCase = "join-partition";
@@ -72,7 +73,9 @@ struct Totals {
 void run_schedule(const Options& options, const std::string& case_name, uint64_t seed,
                   Totals& totals) {
   const auto run_once = [&](TraceLevel level) {
-    if (case_name == kAdmissionResumeCase) return admission::run_resume_simulation(seed, level);
+    if (case_name == kAdmissionResumeCase || case_name == kDiskFaultsCase) {
+      return admission::run_resume_simulation(seed, level, case_name == kDiskFaultsCase);
+    }
     if (case_name == kGrowthCase) return run_growth_simulation(seed, options.node_count);
     if (case_name == kAdmissionJoinsCase) {
       using enum admission::FaultSpacing;
@@ -127,7 +130,7 @@ int run_command(int argument_count, char** arguments) {
   all_names.emplace_back(kAdmissionCase);
   std::vector<std::string> valid_names = all_names;
   valid_names.emplace_back(kAdmissionOverlapCase);
-  valid_names.emplace_back(kAdmissionResumeCase);
+  valid_names.insert(valid_names.end(), {kAdmissionResumeCase, kDiskFaultsCase});
   valid_names.insert(valid_names.end(), {kAdmissionJoinsCase, kJoinPartitionCase, kJoinChurnCase});
   valid_names.emplace_back(kChildJobsCase);
   valid_names.emplace_back(kBulkCase);

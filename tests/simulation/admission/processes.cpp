@@ -110,8 +110,8 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
 QueueWriterSet::WriteFunction ResidentRoot::make_queue_writer() {
   if (!store_.write_update) return {};
   return [this](QueueUpdate update, const auto& on_result) {
-    store_.write_update(get_term(), std::move(update), [this, on_result] {
-      if (process_.is_alive()) main_loop_.schedule_task({}, [on_result] { on_result({}); });
+    store_.write_update(std::move(update), [this, on_result](const QueueWriteResult& result) {
+      if (process_.is_alive()) main_loop_.schedule_task({}, std::bind_front(on_result, result));
     });
   };
 }

@@ -34,8 +34,7 @@ class Daemon final : public TreeProcess {
 class ResidentRoot final : public TreeProcess {
  public:
   struct Store {
-    // on_written may run on any scheduler.
-    std::function<void(Term, QueueUpdate, std::function<void()> on_written)> write_update;
+    QueueWriterSet::WriteFunction write_update;  // on_result may run on any scheduler
     std::function<void(const Event&)> on_event;
     StoredQueue resumed_queue;  // for the first root
   };

@@ -2,6 +2,7 @@
 
 #include "simulation/admission/processes.hpp"
 #include "simulation/admission/resident_simulation.hpp"
+#include "simulation/admission/simulated_store.hpp"
 #include "simulation/random.hpp"
 
 namespace banyan::simulation::admission {
@@ -11,37 +12,6 @@ constexpr Duration kTimeout = 400s;
 constexpr std::array kTriggerNames{"JobSpec",    "JobPrepared", "StartJob",          "JobStarted",
                                    "EndJob",     "RanksExited", "JobDrained",        "RemoveJob",
                                    "LogSegment", "JobFinished", "RequestsCommitted", "RanksFailed"};
-
-// Mirrors queue_store/queue_directory.cpp. A write reaches the disk when it completes.
-class SimulatedStore {
- public:
-  void write_update(uint32_t generation, Term term, const QueueUpdate& update) {
-    result_records_ += update.result_records;
-    std::string& records = job_records_[{generation, term}];
-    if (update.is_snapshot) records.clear();
-    records += update.job_records;
-  }
-
-  StoredQueue read_queue() const {
-    StoredQueue queue;
-    if (!job_records_.empty()) queue.add_records(copy_bytes(job_records_.rbegin()->second));
-    StoredOutcomes outcomes;
-    visit_records(copy_bytes(result_records_), [&](const Frame& record) {
-      collect_outcomes(
-          record, [](JobId) { return true; }, outcomes);
-    });
-    queue.apply_outcomes(outcomes);
-    StoredQueue resumed_queue;
-    resumed_queue.add_records(copy_bytes(queue.encode_records()));
-    return resumed_queue;
-  }
-
- private:
-  static Bytes copy_bytes(const std::string& text) { return Bytes::copy_from(as_byte_span(text)); }
-
-  std::map<std::pair<uint32_t, Term>, std::string> job_records_;
-  std::string result_records_;
-};
 
 struct Submission {
   std::vector<JobScript> jobs;
@@ -58,11 +28,13 @@ struct Submission {
 // The Checker reports a job that runs twice at once, too often, or again under the same run id.
 class Simulation final : public Observer {
  public:
-  explicit Simulation(Context& context) : context_(context), random_(context.scenario.seed) {
+  Simulation(Context& context, bool has_disk_faults)
+      : context_(context), random_(context.scenario.seed), has_disk_faults_(has_disk_faults) {
     checker_.slot_count = 1;
     checker_.is_order_strict = false;
     checker_.is_log_blocked = true;  // so that results survive only through the store
     max_write_time_ = random_.draw_boolean(50) ? 2ms : 300ms;
+    is_store_shared_ = !has_disk_faults || random_.draw_boolean(50);
     start_tree();
     remaining_submission_count_ = 3 + random_.draw_integer(10);
     remaining_fault_count_ = 1 + random_.draw_integer(6);
@@ -106,21 +78,44 @@ class Simulation final : public Observer {
     return root == roots_.rend() ? nullptr : &*root;
   }
 
-  ResidentRoot& add_root(StoredQueue resumed_queue) {
-    ResidentRoot& root =
-        roots_.emplace_back(context_, hosts_, context_.network.add_process(), kRootNode);
-    const auto write_update = [this, &root, generation = generation_](Term term, QueueUpdate update,
-                                                                      const auto& on_written) {
+  // A failed write may be on the disk, as after an error of the sync or of close. One that is refused
+  // is not, as with a replaced file. A stalled one can complete after a later writer's.
+  QueueWriterSet::WriteFunction make_writer(test::SimulatedProcess& process, bool has_store) {
+    return [this, &process, has_store, generation = generation_](QueueUpdate update,
+                                                                 const auto& on_result) {
       const bool survives_crash = random_.draw_boolean(50);
-      schedule_task(draw_duration(max_write_time_), [=, this, &root, update = std::move(update)] {
-        if (generation != generation_ || (!is_alive(&root) && !survives_crash)) return;
-        store_.write_update(generation, term, update);
-        on_written();
+      Duration duration = draw_duration(max_write_time_);
+      if (has_disk_faults_ && remaining_fault_count_ != 0 && random_.draw_boolean(10)) {
+        if (random_.draw_boolean(50)) {
+          duration += draw_duration(12s);
+        } else {
+          outage_end_time_ = context_.get_time() + draw_duration(4s);
+        }
+      }
+      const bool fails = !has_store || context_.get_time() < outage_end_time_;
+      const bool is_applied = !fails || (has_store && random_.draw_boolean(30));
+      schedule_task(duration, [=, this, &process, update = std::move(update)] {
+        if (generation != generation_ || (!process.is_alive() && !survives_crash)) return;
+        const bool is_written = is_applied && store_.write_update(generation, update) && !fails;
+        on_result({.failure = is_written ? "" : "a disk fault"});
       });
     };
-    root.set_store(
-        {write_update, std::bind_front(&Simulation::check_event, this), std::move(resumed_queue)});
+  }
+
+  ResidentRoot& add_root(StoredQueue resumed_queue, bool has_store = true) {
+    ResidentRoot& root =
+        roots_.emplace_back(context_, hosts_, context_.network.add_process(), kRootNode);
+    root.set_store({make_writer(root.get_process(), has_store),
+                    std::bind_front(&Simulation::check_event, this), std::move(resumed_queue)});
     return root;
+  }
+
+  void start_store_process() {
+    test::SimulatedProcess& process = context_.network.add_process();
+    store_process_ = &process;
+    process.schedule_task(kResidentStartDelay, [this, &process] {
+      store_processes_.emplace_back(process, *table_, make_writer(process, /*has_store=*/true));
+    });
   }
 
   void start_tree() {
@@ -145,11 +140,12 @@ class Simulation final : public Observer {
     }
     root.join_tree(checker_, table_, SIZE_MAX, std::nullopt);
     tree_start_time_ = context_.get_time();
+    if (has_disk_faults_) start_store_process();
   }
 
   void start_successor(Daemon& host, const wire::CandidacyT& candidacy) {
     if (!is_alive(&host)) return;
-    ResidentRoot& root = add_root({});
+    ResidentRoot& root = add_root({}, is_store_shared_);
     host.add_hosted_root(root);
     root.join_tree(checker_,
                    host.get_node_table().replace_root(root.get_process().get_node_entry()),
@@ -160,6 +156,7 @@ class Simulation final : public Observer {
     is_stopping_ = false;
     for (TreeProcess* process : list_processes()) process->exit_process("a power loss", true);
     for (const Submission& submission : submissions_) submission.process->crash();
+    if (store_process_ != nullptr) store_process_->crash();
     start_tree();
   }
 
@@ -203,8 +200,11 @@ class Simulation final : public Observer {
     submission.connection.emplace(process, process.get_transport(test::SimulatedService::kClient),
                                   table_->get_entry(kRootNode), list_nodes(*table_));
     const auto on_final_answer = [this, &submission](const wire::RequestsCommittedT& answer) {
-      if (answer.has_unstored_jobs) report_violation("resume: a working disk has not stored jobs");
-      submission.confirmation_time = context_.get_time();
+      if (!answer.has_unstored_jobs) {
+        submission.confirmation_time = context_.get_time();
+      } else if (!has_disk_faults_) {
+        report_violation("resume: a working disk has not stored jobs");
+      }
       submission.process->crash();
     };
     Submitter& submitter = submission.submitter.emplace(
@@ -329,6 +329,11 @@ class Simulation final : public Observer {
 
   Context& context_;
   Random random_;
+  const bool has_disk_faults_;
+  bool is_store_shared_ = true;  // with the hosts of later roots
+  TimePoint outage_end_time_;    // of the disk
+  std::deque<StoreProcess> store_processes_;  // of all generations
+  test::SimulatedProcess* store_process_ = nullptr;
   Checker checker_{context_};
   test::SimulatedHosts hosts_{context_.network};
   SimulatedStore store_;
@@ -352,8 +357,8 @@ class Simulation final : public Observer {
 
 }  // namespace
 
-SimulationResult run_resume_simulation(uint64_t seed, TraceLevel trace_level) {
-  return run_resident_simulation<Simulation>(seed, /*node_count=*/6, trace_level, std::nullopt);
+SimulationResult run_resume_simulation(uint64_t seed, TraceLevel trace_level, bool has_disk_faults) {
+  return run_resident_simulation<Simulation>(seed, /*node_count=*/6, trace_level, std::nullopt, has_disk_faults);
 }
 
 }  // namespace banyan::simulation::admission

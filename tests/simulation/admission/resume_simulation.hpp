@@ -6,6 +6,7 @@
 
 namespace banyan::simulation::admission {
 
-SimulationResult run_resume_simulation(uint64_t seed, TraceLevel trace_level);
+// With has_disk_faults, writes fail and stall, and later roots may lack the disk.
+SimulationResult run_resume_simulation(uint64_t seed, TraceLevel trace_level, bool has_disk_faults);
 
 }  // namespace banyan::simulation::admission

@@ -59,7 +59,8 @@ def test_job_that_waits_for_the_store_survives_a_stop(tree):
 def test_tree_writes_a_damaged_store_again(tree, damage):
     finished_job = tree.start_detached_job("-n", 1, "sh", "-c", "exit 3")
     tree.run_command("wait", finished_job).assert_failure(3)
-    queued_job = tree.start_detached_job("--no-wait", "--after", finished_job, "-n", 1, "true")
+    tree.start_detached_job("-n", 3, "sleep", 600)
+    queued_job = tree.start_detached_job("--no-wait", "-n", 1, "true")
     directory = tree.directory / "tree.queue"
     if damage == "directory":
         shutil.rmtree(directory.rename(tree.directory / "removed"))
@@ -71,7 +72,7 @@ def test_tree_writes_a_damaged_store_again(tree, damage):
     (tree.directory / "tree.log").unlink()
     tree.run_command("wait", finished_job).assert_failure(3)
     tree.resume_queue(*HOSTS)
-    tree.run_command("wait", queued_job).assert_failure(125, "has failed with status 3")
+    tree.run_command("wait", queued_job).assert_success()
 
 
 def test_store_process_writes_for_the_root_and_ends_with_the_tree(banyan, mock_ssh, tmp_path):

@@ -43,3 +43,22 @@ for a claim opens the directory first. That has not been run on NFS.
 - At first only the first root trusted its path. After a restore and an immediate failover, no process accepted the restored store, and the queue stopped for good
   (`restored_directory_blocks_successor_log`). Every writer on the launch host now trusts the path.
 - A directory that is replaced, then renamed, and then loses its root is still unknown to a successor, whose daemon has the deleted one open. Only commands then write the store.
+
+## Checks
+
+`admission-disk-faults` passed 1,600 seeds. With the rule of 0.4.0, a start after a failed or slow write, it fails at seed 1. It did not notice in 200 seeds when two writers
+shared a file number, so only the argument above covers that rule. The simulator has no files: replaced and restored ones, and errors of `close`, are only in the reproducers.
+
+One store went through seven trees of 0.4.0 and of this code in turn, each with a failover, and ended by `stop --keep-queue` or killed. Each job ran once.
+
+## Cost
+
+Four local nodes with four slots, on four CPUs of a machine with a load average of 70, alternating. The new build has other changes too.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| `run --detach true`, mean of 100, ms | 26.1, 27.2, 25.9 | 25.6, 24.3, 27.0 |
+| `run true`, mean of 100, ms | 29.1, 27.4, 26.3 | 25.8, 27.8, 25.0 |
+| 2,000 detached members of `true`, s | 3.04, 3.15, 3.05 | 3.32, 3.36, 3.21 |
+
+The ensemble's 5 to 9% was not traced to one change.

@@ -78,8 +78,8 @@ class Simulation final : public Observer {
     return root == roots_.rend() ? nullptr : &*root;
   }
 
-  // A failed write may be on the disk, as after an error of the sync or of close. One that is refused
-  // is not, as with a replaced file. A stalled one can complete after a later writer's.
+  // A failed write may be on the disk, as after an error of the sync or of close. One that is
+  // refused is not, as with a replaced file. A stalled one can complete after a later writer's.
   QueueWriterSet::WriteFunction make_writer(test::SimulatedProcess& process, bool has_store) {
     return [this, &process, has_store, generation = generation_](QueueUpdate update,
                                                                  const auto& on_result) {
@@ -330,8 +330,8 @@ class Simulation final : public Observer {
   Context& context_;
   Random random_;
   const bool has_disk_faults_;
-  bool is_store_shared_ = true;  // with the hosts of later roots
-  TimePoint outage_end_time_;    // of the disk
+  bool is_store_shared_ = true;               // with the hosts of later roots
+  TimePoint outage_end_time_;                 // of the disk
   std::deque<StoreProcess> store_processes_;  // of all generations
   test::SimulatedProcess* store_process_ = nullptr;
   Checker checker_{context_};
@@ -357,8 +357,10 @@ class Simulation final : public Observer {
 
 }  // namespace
 
-SimulationResult run_resume_simulation(uint64_t seed, TraceLevel trace_level, bool has_disk_faults) {
-  return run_resident_simulation<Simulation>(seed, /*node_count=*/6, trace_level, std::nullopt, has_disk_faults);
+SimulationResult run_resume_simulation(uint64_t seed, TraceLevel trace_level,
+                                       bool has_disk_faults) {
+  return run_resident_simulation<Simulation>(seed, /*node_count=*/6, trace_level, std::nullopt,
+                                             has_disk_faults);
 }
 
 }  // namespace banyan::simulation::admission

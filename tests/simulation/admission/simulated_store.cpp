@@ -40,13 +40,13 @@ StoreProcess::StoreProcess(test::SimulatedProcess& process, const NodeTable& tab
       write_update_(std::move(write_update)),
       connection_(process, process.get_transport(test::SimulatedService::kClient),
                   table.get_entry(kRootNode), list_nodes(table)) {
-  connection_.set_callbacks(
-      {.on_connected =
-           [this] {
-             ++link_count_;
-             connection_.send_frame(make_frame(wire::QueueWriterOfferT{.host = "login"}));
-           },
-       .on_frame = std::bind_front(&StoreProcess::handle_frame, this)});
+  connection_.set_callbacks({.on_connected =
+                                 [this] {
+                                   ++link_count_;
+                                   connection_.send_frame(
+                                       make_frame(wire::QueueWriterOfferT{.host = "login"}));
+                                 },
+                             .on_frame = std::bind_front(&StoreProcess::handle_frame, this)});
   connection_.connect_to_root();
 }
 
@@ -55,17 +55,18 @@ void StoreProcess::handle_frame(const Frame& frame) {
   const auto* part = get_header<wire::QueueUpdatePart>(frame);
   if (part == nullptr) return;
   const std::string records(as_string_view(frame.payload.get_span()));
-  write_update_({.is_snapshot = part->is_snapshot(),
-                 .job_records = records.substr(0, part->job_records_size()),
-                 .result_records = records.substr(part->job_records_size()),
-                 .file_number = part->file_number()},
-                [this, link_count = link_count_](const QueueWriteResult& result) {
-                  if (!process_.is_alive()) return;
-                  process_.schedule_task({}, [this, link_count, failure = result.failure] {
-                    if (link_count != link_count_) return;
-                    connection_.send_frame(make_frame(wire::QueueUpdateResultT{.failure = failure}));
-                  });
-                });
+  write_update_(
+      {.is_snapshot = part->is_snapshot(),
+       .job_records = records.substr(0, part->job_records_size()),
+       .result_records = records.substr(part->job_records_size()),
+       .file_number = part->file_number()},
+      [this, link_count = link_count_](const QueueWriteResult& result) {
+        if (!process_.is_alive()) return;
+        process_.schedule_task({}, [this, link_count, failure = result.failure] {
+          if (link_count != link_count_) return;
+          connection_.send_frame(make_frame(wire::QueueUpdateResultT{.failure = failure}));
+        });
+      });
 }
 
 }  // namespace banyan::simulation::admission

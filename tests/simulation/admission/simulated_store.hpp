@@ -14,7 +14,8 @@ class SimulatedStore {
   StoredQueue read_queue() const;
 
  private:
-  std::map<std::pair<uint32_t, uint64_t>, std::string> job_records_;  // by generation and file number
+  std::map<std::pair<uint32_t, uint64_t>, std::string>
+      job_records_;  // by generation and file number
   std::string result_records_;
 };
 

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "client/inherited_descriptors.hpp"
 #include "client/library.hpp"
 #include "client/message_buffer.hpp"
 #include "client/scan_prefetcher.hpp"
@@ -169,9 +170,11 @@ void banyan_abort(int exit_code, const char* message) {
   if (exit_status == 0) exit_status = EXIT_FAILURE;
   if (message == nullptr) message = "";
   std::fflush(stdout);
-  const Status status =
-      library.abort_job(exit_status, {message, strnlen(message, banyan::kMaxAbortMessageSize)});
-  if (status != Status::kOk) std::fprintf(stderr, "banyan_abort: %s\n", message);
+  const std::string_view text(message, strnlen(message, banyan::kMaxAbortMessageSize));
+  if (library.abort_job(exit_status, text) != Status::kOk &&
+      !banyan::client::request_abort(exit_status, text)) {
+    std::fprintf(stderr, "banyan_abort: %s\n", message);
+  }
   _exit(exit_status);
 }
 

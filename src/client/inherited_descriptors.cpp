@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <cstdio>
+
 #include "client/parse_integer.hpp"
 #include "os/io/descriptor_passing.hpp"
 #include "rank_abi/rank_protocol.hpp"
@@ -27,27 +29,33 @@ bool is_memory_file(int descriptor) {
          status.st_nlink == 0;
 }
 
-// See kSessionTokenVariable.
-std::optional<InheritedDescriptors> request_descriptors() {
-  char* token = std::getenv(kSessionTokenVariable);
+// Sends `text` to the address in `token`, and returns the stream of the response.
+os::FileDescriptor send_token_request(const char* token, std::span<char> text) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  const size_t name_size = token == nullptr ? 0 : std::strcspn(token, ":");
+  const size_t name_size = std::strcspn(token, ":");
   std::array<int, 2> ends{};
   if (name_size == 0 || name_size >= sizeof(address.sun_path) ||
       socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
-    return std::nullopt;
+    return {};
   }
-  const os::FileDescriptor stream(ends[0]);
-  {
-    const os::FileDescriptor daemon_end(ends[1]);
-    const os::FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-    std::memcpy(&address.sun_path[1], token, name_size);
-    if (connect(sender.get(), reinterpret_cast<sockaddr*>(&address),
-                offsetof(sockaddr_un, sun_path) + 1 + name_size) != 0 ||
-        !os::send_descriptor(sender.get(), daemon_end.get(), {token, std::strlen(token)}, 0)) {
-      return std::nullopt;
-    }
+  os::FileDescriptor stream(ends[0]);
+  const os::FileDescriptor daemon_end(ends[1]);
+  const os::FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  std::memcpy(&address.sun_path[1], token, name_size);
+  if (connect(sender.get(), reinterpret_cast<sockaddr*>(&address),
+              offsetof(sockaddr_un, sun_path) + 1 + name_size) != 0 ||
+      !os::send_descriptor(sender.get(), daemon_end.get(), text, 0)) {
+    return {};
   }
+  return stream;
+}
+
+// See kSessionTokenVariable.
+std::optional<InheritedDescriptors> request_descriptors() {
+  char* token = std::getenv(kSessionTokenVariable);
+  if (token == nullptr) return std::nullopt;
+  const os::FileDescriptor stream = send_token_request(token, {token, std::strlen(token)});
+  if (!stream) return std::nullopt;
   const auto receive_next = [&] { return os::receive_descriptor(stream.get(), {}, 0); };
   InheritedDescriptors descriptors{receive_next(), receive_next(), receive_next(), receive_next(),
                                    receive_next()};
@@ -63,6 +71,19 @@ std::optional<InheritedDescriptors> request_descriptors() {
 }
 
 }  // namespace
+
+bool request_abort(uint8_t exit_code, std::string_view message) {
+  const char* token = std::getenv(kSessionTokenVariable);
+  if (token == nullptr) return false;
+  std::array<char, kMaxTokenRequestSize> text{};
+  const int size =
+      std::snprintf(text.data(), text.size(), "%s%c%s\n%.*s", kAbortRequestPrefix, exit_code, token,
+                    static_cast<int>(message.size()), message.data());
+  const os::FileDescriptor stream =
+      send_token_request(token, std::span(text).first(std::min<size_t>(size, text.size() - 1)));
+  char byte = 0;
+  return stream && TEMP_FAILURE_RETRY(recv(stream.get(), &byte, 1, 0)) == 1;
+}
 
 std::optional<InheritedDescriptors> claim_inherited_descriptors() {
   const auto session_socket = parse_variable<int>(kSessionSocketVariable);

@@ -34,9 +34,13 @@ inline constexpr const char* kSessionInodeVariable = "BANYAN_SESSION_INODE";
 // with a stream socket, to the datagram socket with the abstract name ADDRESS. If no process has
 // the session yet, the stream gets the descriptors in the order above. It ends in either case.
 inline constexpr const char* kSessionTokenVariable = "BANYAN_SESSION_TOKEN";
+// A process without the session aborts the job with the text PREFIX CODE TOKEN, a newline and its
+// message, where CODE is one byte. The stream then gets one byte. An older daemon only closes it.
+inline constexpr const char* kAbortRequestPrefix = "abort:";
 
 // Requests of one rank that wait for a Completion.
 inline constexpr size_t kMaxPendingRequestCount = 1024;
 inline constexpr size_t kMaxAbortMessageSize = 1024;
+inline constexpr size_t kMaxTokenRequestSize = 256 + kMaxAbortMessageSize;
 
 }  // namespace banyan

@@ -17,7 +17,8 @@ class RankSessionServer::Sessions final : private JobObserver {
  public:
   Sessions(asio::io_context& io_context, Node& node)
       : context_(io_context, node),
-        listener_(io_context, std::bind_front(&Sessions::replace_descriptors, this)) {
+        listener_(io_context, std::bind_front(&Sessions::replace_descriptors, this),
+                  std::bind_front(&Sessions::abort_job, this)) {
     node.job_table.add_observer(*this);
   }
 
@@ -84,6 +85,13 @@ class RankSessionServer::Sessions final : private JobObserver {
     const auto session = job->second.sessions.at(rank);
     if (session->replace_sockets(inheritance)) job->second.add_shared_descriptors(inheritance);
     return inheritance;
+  }
+
+  bool abort_job(JobId job_id, Rank rank, int exit_code, const std::string& message) {
+    const auto job = jobs_.find(job_id);
+    if (job == jobs_.end() || !job->second.sessions.contains(rank)) return false;
+    context_.node.job_runner.on_rank_aborted(job_id, rank, exit_code, message);
+    return true;
   }
 
   std::shared_ptr<const os::FileDescriptor> duplicate_store_descriptor(JobId job_id) const {

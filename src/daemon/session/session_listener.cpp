@@ -7,6 +7,7 @@
 
 #include "os/io/descriptor_passing.hpp"
 #include "os/io/random.hpp"
+#include "rank_abi/rank_protocol.hpp"
 
 namespace banyan {
 
@@ -30,17 +31,25 @@ void SessionListener::wait_for_request() {
 }
 
 void SessionListener::handle_request() {
-  constexpr size_t kMaxTokenSize = 128;
-  std::array<char, kMaxTokenSize + 1> token{};
+  std::array<char, kMaxTokenRequestSize + 1> text{};
   const os::FileDescriptor stream =
-      os::receive_descriptor(socket_.native_handle(), std::span(token).first(kMaxTokenSize));
-  if (!stream || CRYPTO_memcmp(token.data(), token_prefix_.data(), token_prefix_.size()) != 0) {
-    return;
-  }
-  std::istringstream fields(token.data() + token_prefix_.size());
+      os::receive_descriptor(socket_.native_handle(), std::span(text).first(kMaxTokenRequestSize));
+  const bool is_abort = std::string_view(text.data()).starts_with(kAbortRequestPrefix);
+  const size_t code_offset = std::string_view(kAbortRequestPrefix).size();
+  const char* token = is_abort ? &text[code_offset + 1] : text.data();
+  if (!stream || CRYPTO_memcmp(token, token_prefix_.data(), token_prefix_.size()) != 0) return;
+  const std::string_view rest = token + token_prefix_.size();
+  std::istringstream fields{std::string(rest)};
   JobId job_id = 0;
   Rank rank = 0;
   if (char separator = 0; !(fields >> job_id >> separator >> rank)) return;
+  if (is_abort) {
+    const std::string message(rest.substr(rest.find('\n') + 1, kMaxAbortMessageSize));
+    if (abort_handler_(job_id, rank, static_cast<uint8_t>(text[code_offset]), message)) {
+      ::send(stream.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+    }
+    return;
+  }
   try {
     for (const auto& entry : handler_(job_id, rank).descriptors) {
       if (!os::send_descriptor(stream.get(), entry.descriptor->get())) return;

@@ -27,6 +27,7 @@ struct JobRun {
                  (job.spec.reports_cpu_masks ? job.map.get_all_nodes().size() : 0)),
         deadline_timer(scheduler),
         death_timer(scheduler),
+        deferral_timer(scheduler),
         core_dump_timer(scheduler),
         lease_timer(scheduler),
         exit_report_timer(scheduler),
@@ -67,6 +68,8 @@ struct JobRun {
   IndexSet unannounced_dead_ranks;
   IndexSet nodes_with_pending_exit;      // as in RanksFailed
   bool is_end_deferred = false;          // as in the last DeferEnd
+  bool has_deferral_expired = false;     // until nodes_with_pending_exit is empty
+  bool is_suspended = false;             // by this root
   std::optional<int> due_signal_number;  // of a failure that ends the job
   IndexSet killed_nodes;                 // as in JobDrained
   Duration launch_timeout{};
@@ -83,6 +86,7 @@ struct JobRun {
   wire::Statistics baseline;        // of a resident tree: the root's counters before the job
   Timer deadline_timer;             // for the launch, then for the end
   Timer death_timer;
+  Timer deferral_timer;  // while a pending exit holds up other ranks
   Timer core_dump_timer;
   Timer lease_timer;                   // pending while ranks of a lost node may run
   IndexSet nodes_without_exit_report;  // of those that need one

@@ -1,5 +1,7 @@
 #include "core/coordinator/run_terminator.hpp"
 
+#include <fmt/format.h>
+
 #include <csignal>
 
 #include "core/heartbeat/timing.hpp"
@@ -114,10 +116,21 @@ std::chrono::milliseconds RunTerminator::get_kill_timeout(const JobRun& run) con
 }
 
 // The wrapper of a dead program may be saving results, and its exit has the status. So a failure
-// ends the job only once no such exit is pending. A lost node must not hang the job, and ends that.
+// ends the job only once no such exit is pending. Neither a lost node nor that wrapper may hang the
+// job's other ranks, so the loss ends the deferral, and so does the filter timeout.
 void RunTerminator::end_failed_job_if_due(JobRun& run) {
+  if (run.nodes_with_pending_exit.empty()) run.has_deferral_expired = false;
   const bool is_deferred = !run.nodes_with_pending_exit.empty() && run.phase != RunPhase::kEnding &&
-                           run.get_lost_nodes().empty();
+                           run.get_lost_nodes().empty() && !run.has_deferral_expired;
+  const bool may_end_job =
+      run.due_signal_number || run.job.spec.failure_policy == wire::FailurePolicy::Auto;
+  if (is_deferred && may_end_job && !run.is_suspended) {
+    run.deferral_timer.start_unless_pending(
+        std::chrono::milliseconds(run.job.spec.filter_timeout_ms),
+        [this, &run] { handle_deferral_timeout(run); });
+  } else {
+    run.deferral_timer.cancel();
+  }
   if (std::exchange(run.is_end_deferred, is_deferred) != is_deferred) {
     tree_.announcer.announce_frame(
         run.job.map.get_all_nodes(),
@@ -127,6 +140,27 @@ void RunTerminator::end_failed_job_if_due(JobRun& run) {
   if (run.due_signal_number && !is_deferred) {
     end_job(run, *std::exchange(run.due_signal_number, {}));
   }
+}
+
+void RunTerminator::handle_deferral_timeout(JobRun& run) {
+  const bool delays_nobody =
+      !run.has_pending_abort &&
+      (run.failed_ranks | run.job.finished_ranks).contains(run.job.map.get_all_ranks());
+  if (run.phase == RunPhase::kEnding || delays_nobody) return;
+  run.has_deferral_expired = true;
+  launcher_.add_warning(
+      run,
+      fmt::format("the job no longer waits for the script of a rank whose program has died, after "
+                  "{} s (--filter-timeout)",
+                  static_cast<double>(run.job.spec.filter_timeout_ms) / 1000),
+      run.nodes_with_pending_exit);
+  end_failed_job_if_due(run);
+}
+
+void RunTerminator::set_suspended(JobRun& run, bool is_suspended) {
+  run.is_suspended = is_suspended;
+  run.deferral_timer.cancel();
+  if (run.is_end_deferred) end_failed_job_if_due(run);
 }
 
 void RunTerminator::start_end_timeout(JobRun& run, Duration kill_timeout) {

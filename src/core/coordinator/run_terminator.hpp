@@ -26,6 +26,7 @@ class RunTerminator {
   void limit_core_dumps(JobRun& run);
   void end_job(JobRun& run, int signal_number);
   void end_failed_job_if_due(JobRun& run);
+  void set_suspended(JobRun& run, bool is_suspended);
   void wait_for_leases(JobRun& run, const IndexSet& newly_dead_nodes);
   // The node's daemon has exited, and all of its processes have been killed.
   void confirm_exit(NodeIndex node);
@@ -34,6 +35,7 @@ class RunTerminator {
 
  private:
   std::chrono::milliseconds get_kill_timeout(const JobRun& run) const;
+  void handle_deferral_timeout(JobRun& run);
   void start_end_timeout(JobRun& run, Duration kill_timeout);
 
   ControlTree& tree_;

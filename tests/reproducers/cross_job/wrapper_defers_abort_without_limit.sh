@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Rank 0's program crashes below a script that ends with `wait` and has a background monitor. Rank 1 then calls MPI_Abort.
 # The job must end; the script allows 100 s. CONTROL=1 omits the `wait`.
 . "$(dirname "$0")/../support/namespaces.sh"

@@ -54,6 +54,20 @@ def test_fence_fails_and_the_job_ends_after_the_wrapper(banyan, tmp_path, policy
     assert result.stdout == "lost\nsaved\n"
 
 
+def test_wrapper_holds_up_other_ranks_for_the_filter_timeout(banyan):
+    program = f"{BUILD_DIRECTORY}/tests/programs/end_after_init exit 0"
+    script = f"[ $BANYAN_RANK = 0 ] || {program}; exec sleep 600"
+    result = banyan.run_job("-n", 2, "--on-failure=abort", "--filter-timeout=1", "sh", "-c", script)
+    assert result.exit_status == 1
+    assert "no longer waits for the script" in result.stderr
+
+
+def test_wrappers_that_hold_up_nobody_have_no_timeout(banyan):
+    script = f"{BUILD_DIRECTORY}/tests/programs/end_after_init exit 0; sleep 7; exit 3"
+    result = banyan.run_job("-n", 1, "--on-failure=abort", "--filter-timeout=1", "sh", "-c", script)
+    result.assert_failure(3, "rank 0")
+
+
 def test_pmi_barrier_fails_without_its_wrapped_program(banyan, tmp_path):
     program = ["bash", "-c", PMI_PROGRAM]
     job = start_wrapped_job(banyan, tmp_path, "--on-failure", "continue", program=program)

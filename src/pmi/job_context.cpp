@@ -303,8 +303,16 @@ void JobContext::spawn_job(wire::SpawnRequestT request,
       });
 }
 
+void JobContext::report_parent_connection() {
+  node_.control_tree.reporter.send_report(make_frame(wire::ChildConnectedT{.job_id = job_.id}));
+}
+
 void JobContext::watch_job(JobId remote_job_id, RemoteJobs::Completion completion) {
-  node_.remote_jobs.watch_job(job_.id, remote_job_id, std::move(completion));
+  node_.remote_jobs.watch_job(
+      job_.id, remote_job_id,
+      [handle = std::weak_ptr(handle_), completion = std::move(completion)](const RemoteJob& job) {
+        if (!handle.expired()) completion(job);
+      });
 }
 
 void JobContext::set_value_retention(JobId remote_job_id, ValueRetention retention) {
@@ -316,8 +324,10 @@ void JobContext::access_names(Rank rank, wire::NameRequestT request,
   for (const auto& name : request.names) name->job_name = job_name_;
   node_.names.send_request(
       job_.id, rank, std::move(request),
-      [&node = node_, completion = std::move(completion)](const wire::NameResponseT& response) {
-        node.wait_for_lease();
+      [this, handle = std::weak_ptr(handle_),
+       completion = std::move(completion)](const wire::NameResponseT& response) {
+        if (handle.expired()) return;
+        node_.wait_for_lease();
         completion(response);
       });
 }

@@ -109,6 +109,8 @@ class JobContext {
   // or after the context is destroyed.
   void spawn_job(wire::SpawnRequestT request,
                  std::function<void(const wire::SpawnResultT&)> on_result);
+  // As in ChildConnected.
+  void report_parent_connection();
 
   // As in RemoteJobs and NameClient. A completion runs like a Continuation.
   void watch_job(JobId remote_job_id, RemoteJobs::Completion completion);

@@ -2,9 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "core/job/job_family.hpp"
-#include "core/names/open_mpi_port.hpp"
-#include "os/process/environment.hpp"
+#include "core/base/open_mpi_port.hpp"
 #include "pmi/job_name.hpp"
 #include "pmi/name_types.hpp"
 
@@ -29,6 +27,8 @@ bool is_first_step(std::string_view key) {
   return key.ends_with(":connect") || key.ends_with(":accept");
 }
 
+bool is_last_step(std::string_view key) { return key.find(":activate:") != std::string_view::npos; }
+
 GroupMembers make_members(JobId job_id, Rank rank) {
   return {{job_id, IndexSet::from_indexes({rank})}};
 }
@@ -52,12 +52,6 @@ wire::NameResponseT make_failing_rank_list(const wire::JobSpecT& spec, const std
 
 }  // namespace
 
-std::string find_parent_port(std::span<const std::string> environment) {
-  const auto port =
-      parse_open_mpi_port(os::find_variable(environment, kParentPortVariable).value_or(""));
-  return port ? std::string(port->text) : "";
-}
-
 OpenMpiHandshakes::OpenMpiHandshakes(JobContext& context) : context_(context) {
   const wire::JobSpecT& spec = context.get_job().spec;
   if (is_spawned(spec)) parent_port_ = find_parent_port(spec.programs.front()->environment);
@@ -65,7 +59,8 @@ OpenMpiHandshakes::OpenMpiHandshakes(JobContext& context) : context_(context) {
 }
 
 void OpenMpiHandshakes::add_child(Rank rank, const std::string& port, JobId child_job_id) {
-  if (!port.empty()) handshakes_[{rank, port}].peers = make_members(child_job_id, /*rank=*/0);
+  if (port.empty()) return;
+  handshakes_[{rank, port}] = {.peers = make_members(child_job_id, /*rank=*/0), .is_spawn = true};
 }
 
 // For each rank, Open MPI 4 lists JOB.RANK:NAMESPACE and Open MPI 5 NAMESPACE.RANK. For
@@ -90,7 +85,12 @@ void OpenMpiHandshakes::access_names(Rank rank, wire::NameRequestT request,
     const auto port = find_exchange_port(name->key);
     if (!port || name->persistence != wire::NamePersistence::FirstRead) continue;
     name->persistence = wire::NamePersistence::Exchange;
-    if (is_first_step(name->key)) start_handshake({rank, std::string(port->text)}, name->value);
+    const HandshakeKey key{rank, port->text};
+    if (is_first_step(name->key)) {
+      start_handshake(key, name->value);
+    } else if (const auto entry = handshakes_.find(key); entry != handshakes_.end()) {
+      entry->second.last_publication = *name;
+    }
   }
   const bool is_lookup =
       request.operation == wire::NameOperation::Lookup && request.keys.size() == 1;
@@ -101,6 +101,7 @@ void OpenMpiHandshakes::access_names(Rank rank, wire::NameRequestT request,
     context_.access_names(rank, std::move(request), std::move(completion));
     return;
   }
+  if (port->text == parent_port_ && is_last_step(name)) context_.report_parent_connection();
   request.peer_ranks = encode_members(entry->second.peers);
   // Any rank of the job that has opened the port may accept.
   if (request.peer_ranks.empty() && name.ends_with(":accept")) request.port_job_id = port->job_id;
@@ -112,18 +113,26 @@ void OpenMpiHandshakes::access_names(Rank rank, wire::NameRequestT request,
 }
 
 void OpenMpiHandshakes::complete_exchange(const HandshakeKey& key, const std::string& name,
-                                          const wire::NameResponseT& response,
+                                          wire::NameResponseT response,
                                           const NameClient::Completion& completion) {
-  const bool is_last_step = name.find(":activate:") != std::string::npos;
-  if (!response.names.empty() && !is_last_step) {
+  Handshake& state = handshakes_[key];
+  // After an error in step 3, Open MPI repeats the step for ever. Each exchange there is a minimum
+  // or a maximum, so the root's own value completes it. No live peer can get another result,
+  // because the child is ended.
+  if (response.status == wire::NameStatus::PeerEnded && state.is_spawn && !is_first_step(name) &&
+      context_.continues_after_deaths()) {
+    response.status = wire::NameStatus::Ok;
+    response.names.push_back(std::make_unique<wire::PublishedNameT>(state.last_publication));
+    response.names.front()->key = name;
+    response.names.front()->job_name = context_.get_job_name();
+  }
+  if (!response.names.empty() && !is_last_step(name)) {
     const wire::NameCaller& publisher = response.names.front()->publisher;
-    if (is_first_step(name)) {
-      handshakes_[key].peers = make_members(publisher.job_id(), publisher.rank());
-    }
+    if (is_first_step(name)) state.peers = make_members(publisher.job_id(), publisher.rank());
     completion(response);
     return;
   }
-  const Handshake handshake = std::move(handshakes_[key]);
+  const Handshake handshake = std::move(state);
   handshakes_.erase(key);
   if (response.status != wire::NameStatus::PeerEnded) {
     if (key.second == parent_port_) is_connecting_ = false;
@@ -170,9 +179,7 @@ void OpenMpiHandshakes::handle_job_state(const RemoteJob& job) {
 
 bool OpenMpiHandshakes::end_unconnected_child() {
   if (!is_connecting_ || !context_.continues_after_deaths()) return false;
-  context_.abort_job(EXIT_FAILURE,
-                     "MPI_Init cannot connect to the parent job, because a rank of the child or of "
-                     "the parent has ended",
+  context_.abort_job(EXIT_FAILURE, kUnconnectedChildReason,
                      /*follows_early_death=*/true);
   return true;
 }

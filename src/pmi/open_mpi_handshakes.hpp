@@ -11,15 +11,13 @@
 //
 // A child makes its handshake in MPI_Init, which survives no error. So a child that continues after
 // deaths is ended, as one that has not started, if a rank of either side ends before the last step.
+// If that is in step 3, the parent's call succeeds, and the child's ranks are dead.
 #pragma once
 
 #include "pmi/job_context.hpp"
 #include "wire/pmi_generated.h"
 
 namespace banyan::pmi {
-
-// Returns the value of kParentPortVariable, or "" unless that is a port.
-std::string find_parent_port(std::span<const std::string> environment);
 
 class OpenMpiHandshakes {
  public:
@@ -41,6 +39,8 @@ class OpenMpiHandshakes {
   struct Handshake {
     GroupMembers peers;         // the ranks that the next exchange needs; empty if they are unknown
     bool is_connected = false;  // it has passed step 2
+    bool is_spawn = false;      // the parent's side
+    wire::PublishedNameT last_publication;  // of step 3
     bool has_other_ranks = false;
     bool is_open_mpi_4 = false;
   };
@@ -48,12 +48,12 @@ class OpenMpiHandshakes {
 
   void start_handshake(const HandshakeKey& key, std::string_view rank_list);
   void complete_exchange(const HandshakeKey& key, const std::string& name,
-                         const wire::NameResponseT& response,
-                         const NameClient::Completion& completion);
+                         wire::NameResponseT response, const NameClient::Completion& completion);
 
   JobContext& context_;
   std::string parent_port_;
-  // As a child. The node of rank 0 follows all steps, and the others the first two.
+  // As a child. The node of rank 0 follows all steps, and the others the first two. The root
+  // handles the loss of that node.
   bool is_connecting_ = false;
   std::map<HandshakeKey, Handshake> handshakes_;
 };

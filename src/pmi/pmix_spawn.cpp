@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "core/job/job_family.hpp"
+#include "core/base/open_mpi_port.hpp"
 #include "pmi/job_name.hpp"
 #include "pmi/spawn_info.hpp"
 

@@ -237,12 +237,14 @@ std::vector<RankDemand> ChildAdmission::list_demands(const Job& parent,
 
 void ChildAdmission::handle_requests() {
   if (is_admitting_) {
-    requests_.remove_if([this](const Request& request) { return handle_request(request); });
+    for (auto request = requests_.begin(); request != requests_.end();) {
+      request = handle_request(*request) ? requests_.erase(request) : std::next(request);
+    }
   }
   if (!requests_.empty()) retry_timer_.start(kRetryInterval, [this] { handle_requests(); });
 }
 
-bool ChildAdmission::handle_request(const Request& request) {
+bool ChildAdmission::handle_request(Request& request) {
   const wire::SpawnRequestT& message = request.message;
   if (!jobs_.get_child_jobs().is_request_open(request.origin, message)) return true;
   const Job& parent = *job_table_.find_job(message.job_id);
@@ -266,9 +268,13 @@ bool ChildAdmission::handle_request(const Request& request) {
   Usage usage = measure_usage(owner_id, owner, parent.id);
   const std::vector<FreeSlots> slots = list_free_slots(owner_id, owner, usage, message);
   if (auto blocks = place_child_ranks(demands, slots)) {
+    // The child may be their replacement, and write the same files.
+    if (jobs_.get_child_jobs().may_dead_ranks_run(owner_id)) return false;
     start_child(parent, owner, request, std::move(*blocks));
     return true;
   }
+  // Stopped ranks cannot exit.
+  if (owner.is_suspended) request.deadline = mesh_.get_scheduler().get_time() + kRankExitTimeout;
   if (mesh_.get_scheduler().get_time() < request.deadline) {
     for (const auto& [node, count] : usage.child_counts) usage.live_counts[node] -= count;
     if (continues_after_deaths(parent.spec)) usage.live_counts = {{request.origin, 1}};

@@ -64,7 +64,7 @@ class ChildAdmission {
   std::vector<RankDemand> list_demands(const Job& parent, const wire::SpawnRequestT& request) const;
   void handle_requests();
   // Returns false if the request waits.
-  bool handle_request(const Request& request);
+  bool handle_request(Request& request);
   void start_child(const Job& parent, const Owner& owner, const Request& request,
                    std::vector<wire::MapBlock> blocks);
   void refuse_request(const Job& parent, const Request& request, const std::string& reason);

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "core/job/job_family.hpp"
+#include "core/base/open_mpi_port.hpp"
 
 namespace banyan {
 namespace {

@@ -4,6 +4,8 @@
 #include <xxhash.h>
 #include <array>
 
+#include "core/base/open_mpi_port.hpp"
+
 namespace banyan {
 namespace {
 
@@ -35,6 +37,14 @@ bool ChildJobs::is_request_open(NodeIndex origin, const wire::SpawnRequestT& req
 IndexSet ChildJobs::get_ended_ranks(JobId job_id) const {
   const JobRun& run = runs_.get_run(job_id);
   return run.failed_ranks | run.job.finished_ranks;
+}
+
+bool ChildJobs::may_dead_ranks_run(JobId owner_id) const {
+  const auto awaits_lease = [this](JobId job_id) {
+    const JobRun& run = runs_.get_run(job_id);
+    return run.lease_timer.is_pending() || run.exit_report_timer.is_pending();
+  };
+  return awaits_lease(owner_id) || std::ranges::any_of(list_spawned_jobs(owner_id), awaits_lease);
 }
 
 std::vector<JobId> ChildJobs::list_spawned_jobs(JobId job_id) const {
@@ -135,6 +145,22 @@ void ChildJobs::withdraw_orphaned_child(JobRun& run) {
       spec.child->parent_rank);
   launcher_.add_warning(run, reason, {});
   withdraw_child(run, reason, SIGTERM);
+}
+
+// Only the node of rank 0 knew that the child's other ranks were still in MPI_Init.
+void ChildJobs::withdraw_unconnected_child(JobRun& run, const IndexSet& lost_nodes) const {
+  const wire::JobSpecT& spec = run.job.spec;
+  if (is_spawned(spec) && continues_after_deaths(spec) && run.phase == RunPhase::kRunning &&
+      !run.family.is_connected && lost_nodes.contains(run.job.map.get_node(0)) &&
+      !run.failed_ranks.contains(run.job.map.get_all_ranks()) &&
+      !find_parent_port(spec.programs.front()->environment).empty()) {
+    withdraw_child(run, kUnconnectedChildReason, SIGTERM);
+  }
+}
+
+void ChildJobs::handle_connection(JobId child_id) {
+  JobRun* run = runs_.find_run(child_id);
+  if (run != nullptr && !std::exchange(run->family.is_connected, true)) records_.save_record(*run);
 }
 
 void ChildJobs::handle_spawn_receipt(const wire::SpawnReceiptT& receipt) {

@@ -48,11 +48,15 @@ class ChildJobs {
   std::vector<JobId> list_spawned_jobs(JobId job_id) const;
   // Those that are known to have died or exited.
   IndexSet get_ended_ranks(JobId job_id) const;
+  // Whether ranks of this owner or of its spawned jobs may still run on a lost node.
+  bool may_dead_ranks_run(JobId owner_id) const;
 
   void attach_child(const JobRun& run);
   void detach_child(const JobRun& run, const wire::JobFinishedT& result);
   void withdraw_unclaimed_child(JobRun& run) const;
   void withdraw_orphaned_child(JobRun& run);
+  void withdraw_unconnected_child(JobRun& run, const IndexSet& lost_nodes) const;
+  void handle_connection(JobId child_id);
   void handle_spawn_receipt(const wire::SpawnReceiptT& receipt);
   void send_spawn_result(const JobRun& run, wire::SpawnResultT result);
   void pass_failure_to_parent(const JobRun& run, bool ends_parent);

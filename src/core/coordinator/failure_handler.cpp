@@ -172,6 +172,7 @@ void FailureHandler::handle_lost_nodes(JobRun& run, const IndexSet& newly_dead_n
   if (loss.ends_job) run.due_signal_number = SIGTERM;
   terminator_.end_failed_job_if_due(run);
   terminator_.announce_deaths(run);
+  children_.withdraw_unconnected_child(run, lost_nodes);
   if (tree_.mesh.get_view().dead_nodes.contains(run.job.map.get_all_nodes())) {
     terminator_.finish_job(run);
   }

@@ -175,6 +175,10 @@ void JobCoordinator::add_report_handlers() {
   reports.add_handler<wire::SpawnReceiptT>([this](NodeIndex, const wire::SpawnReceiptT& receipt) {
     children_.handle_spawn_receipt(receipt);
   });
+  reports.add_handler<wire::ChildConnectedT>(
+      [this](NodeIndex, const wire::ChildConnectedT& report) {
+        children_.handle_connection(report.job_id);
+      });
 }
 
 bool JobCoordinator::is_running(JobId job_id) const {
@@ -236,9 +240,12 @@ JobRun& JobCoordinator::add_run(const Job& job, Duration launch_timeout, Duratio
 }
 
 void JobCoordinator::signal_job(const wire::SignalJobT& request) {
-  const JobRun* run = runs_.find_run(request.job_id);
+  JobRun* run = runs_.find_run(request.job_id);
   if (run == nullptr) return;
   announce_to_run(tree_, *run, make_frame(request));
+  if (request.signal_number == SIGSTOP || request.signal_number == SIGCONT) {
+    terminator_.set_suspended(*run, request.signal_number == SIGSTOP);
+  }
   const bool stops_ranks = request.signal_number == SIGSTOP || request.signal_number == SIGTSTP;
   for (const JobRun* child : runs_.list_children(*run)) {
     // A child with a launcher gets the signal from that process, which is one of its parent's,

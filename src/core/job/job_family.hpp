@@ -17,9 +17,6 @@ namespace banyan {
 // The initial value in which MPICH and Intel MPI pass the requesting rank's port to the child.
 inline constexpr std::string_view kParentPortKey = "PARENT_ROOT_PORT_NAME";
 
-// The variable in which Open MPI does.
-inline constexpr std::string_view kParentPortVariable = "OMPI_PARENT_PORT";
-
 // Whether the job and its requesting rank connect through their library's own transport. banyan can
 // neither observe nor interrupt that, so the failure of either side ends the other.
 inline bool has_parent_port(const wire::JobSpecT& spec) {
@@ -42,7 +39,8 @@ inline bool is_replaceable_child(const wire::JobSpecT& spec) {
 struct JobFamily {
   // Returns nullptr if the run has neither a parent nor a request.
   std::unique_ptr<wire::FamilyRecordT> make_record() const {
-    if (child_ids.empty() && handled_requests.empty() && !is_claimed && !is_withdrawn) {
+    if (child_ids.empty() && handled_requests.empty() && !is_claimed && !is_withdrawn &&
+        !is_connected) {
       return nullptr;
     }
     auto record = std::make_unique<wire::FamilyRecordT>();
@@ -54,6 +52,7 @@ struct JobFamily {
     record->has_surviving_child = has_surviving_child;
     record->is_claimed = is_claimed;
     record->is_withdrawn = is_withdrawn;
+    record->is_connected = is_connected;
     return record;
   }
 
@@ -65,6 +64,7 @@ struct JobFamily {
     has_surviving_child = record.has_surviving_child;
     is_claimed = record.is_claimed;
     is_withdrawn = record.is_withdrawn;
+    is_connected = record.is_connected;
   }
 
   // As a parent.
@@ -74,6 +74,7 @@ struct JobFamily {
   // As a child.
   bool is_claimed = false;                       // the requesting rank has got the SpawnResult
   bool is_withdrawn = false;                     // it was ended before it had a failure of its own
+  bool is_connected = false;                     // as in ChildConnected
   std::vector<wire::NodeRankLimit> rank_limits;  // as in SpawnResult; not recorded
 };
 

@@ -1,9 +1,9 @@
 #include "core/names/name_table.hpp"
 
 #include "core/base/job_name_format.hpp"
+#include "core/base/open_mpi_port.hpp"
 #include "core/control/record_key.hpp"
 #include "core/groups/members.hpp"
-#include "core/names/open_mpi_port.hpp"
 
 namespace banyan {
 namespace {

@@ -5,6 +5,13 @@
 #include "pmi/job_name.hpp"
 
 namespace banyan::pmi {
+namespace {
+
+// Open MPI 5 crashes if a child's death reaches it in the last step of a spawn, whose end only the
+// root's node sees (pmi/open_mpi_handshakes.hpp). The death lets that step complete at once.
+constexpr std::chrono::milliseconds kHandshakeEventDelay{500};
+
+}  // namespace
 
 void Connections::add_fence(Rank rank, const GroupMembers& members,
                             wire::pmi::ConnectionChange change) {
@@ -56,8 +63,19 @@ ValueRetention Connections::select_retention(JobId job_id) const {
 
 void Connections::report_deaths(const RemoteJob& job) {
   if (context_.continues_after_deaths()) {
-    events_.deliver_deaths(known_ranks_.at(job.id) & job.dead_ranks,
-                           format_job_name(job.id, job.spec->name_secret));
+    const auto deliver_deaths = [this, ranks = known_ranks_.at(job.id) & job.dead_ranks,
+                                 name = format_job_name(job.id, job.spec->name_secret)] {
+      events_.deliver_deaths(ranks, name);
+    };
+    if (job.dead_ranks.empty() || !has_open_mpi_ || !is_spawned(*job.spec)) {
+      deliver_deaths();
+      return;
+    }
+    const auto timer = event_timers_.emplace(event_timers_.end(), context_.get_scheduler());
+    timer->start(kHandshakeEventDelay, [this, deliver_deaths, timer] {
+      deliver_deaths();
+      event_timers_.erase(timer);
+    });
     return;
   }
   for (const auto& [members, local_ranks] : connections_) {

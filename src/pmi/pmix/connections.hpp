@@ -8,6 +8,8 @@
 // other job, but a reader may not know that yet, so those values only become evictable.
 #pragma once
 
+#include <list>
+
 #include "pmi/job_context.hpp"
 #include "pmi/pmix/event_router.hpp"
 
@@ -19,6 +21,7 @@ class Connections {
 
   // `rank` has passed a fence of `members`, which are of several jobs.
   void add_fence(Rank rank, const GroupMembers& members, wire::pmi::ConnectionChange change);
+  void record_open_mpi_program() { has_open_mpi_ = true; }
   void handle_job_state(const RemoteJob& job);
 
  private:
@@ -36,6 +39,8 @@ class Connections {
   RankTable connections_;
   RankTable groups_;
   std::set<GroupMembers> fences_;  // that no disconnection has followed
+  bool has_open_mpi_ = false;
+  std::list<Timer> event_timers_;
 };
 
 }  // namespace banyan::pmi

@@ -226,6 +226,7 @@ void PmixService::add_commit(const wire::pmi::CommitT& request, const Bytes& ent
   if (!commits_.contains(request.rank)) return;
   CommittedData& data = commits_.at(request.rank);
   data.add_commit(EntryList(entries), request.starts_open_mpi_program);
+  if (request.starts_open_mpi_program) connections_.record_open_mpi_program();
   if (auto reason = check_commit_size(request.rank, data.get_max_encoded_size())) {
     data = {};  // no frame can carry it
     context_.abort_job(EXIT_FAILURE, std::move(*reason));

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A node's daemon freezes. A survivor is told that the node's rank is dead, and spawns a replacement that writes the same file.
 # The dead rank must not write after its replacement has begun. CONTROL=1 kills the daemon instead.
 . "$(dirname "$0")/../support/namespaces.sh"

@@ -1,6 +1,6 @@
 #include "pmi/pmix/common/name_requests.hpp"
 
-#include "core/names/open_mpi_port.hpp"
+#include "core/base/open_mpi_port.hpp"
 #include "pmi/pmix/common/value_codec.hpp"
 
 namespace banyan::pmi {

@@ -15,7 +15,7 @@ target_link_libraries(pmix_fences PRIVATE PkgConfig::PMIX)
 # The tests and bench/compare_peers.py compile these for each MPI library. The target is for the linter.
 pkg_check_modules(MPICH QUIET IMPORTED_TARGET mpich)
 if(MPICH_FOUND)
-  add_library(mpi_programs OBJECT EXCLUDE_FROM_ALL dynamic.c scenarios.c print_and_wait.c spawn.c
+  add_library(mpi_programs OBJECT EXCLUDE_FROM_ALL dynamic.c scenarios.c print_and_wait.c spawn.c spawn_faults.c
               ${PROJECT_SOURCE_DIR}/bench/peers/mpi_startup.c)
   target_include_directories(mpi_programs SYSTEM PRIVATE ${MPICH_INCLUDE_DIRS})
 endif()

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "core/base/job_name_format.hpp"
-#include "core/names/open_mpi_port.hpp"
+#include "core/base/open_mpi_port.hpp"
 #include "tree_cluster.hpp"
 
 namespace banyan {

@@ -5,6 +5,8 @@
 #include <charconv>
 #include <cstdint>
 #include <optional>
+#include <span>
+#include <string>
 #include <string_view>
 
 namespace banyan {
@@ -33,6 +35,22 @@ inline std::optional<OpenMpiPort> parse_open_mpi_port(std::string_view text) {
     return std::nullopt;
   }
   return OpenMpiPort{{text.begin(), position}, job_id};
+}
+
+inline constexpr std::string_view kParentPortVariable = "OMPI_PARENT_PORT";
+// Why a child is ended whose handshake cannot complete.
+inline constexpr const char* kUnconnectedChildReason =
+    "MPI_Init cannot connect to the parent job, because a rank of the child or of the parent has "
+    "ended";
+
+// Returns the value of kParentPortVariable, or "" unless that is a port.
+inline std::string find_parent_port(std::span<const std::string> environment) {
+  for (const std::string_view variable : environment) {
+    if (variable.substr(0, variable.find('=')) != kParentPortVariable) continue;
+    const auto port = parse_open_mpi_port(variable.substr(variable.find('=') + 1));
+    return port ? std::string(port->text) : "";
+  }
+  return "";
 }
 
 // Jenkins's one-at-a-time hash.

@@ -68,7 +68,8 @@ void OpenMpiHandshakes::add_child(Rank rank, const std::string& port, JobId chil
 void OpenMpiHandshakes::start_handshake(const HandshakeKey& key, std::string_view rank_list) {
   Handshake& handshake = handshakes_[key];
   rank_list = rank_list.substr(0, rank_list.find('\0'));
-  handshake.is_connected = false;
+  // The previous handshake on this port may have failed in step 2.
+  if (!handshake.is_spawn) handshake = {};
   handshake.is_open_mpi_4 = !rank_list.starts_with(kJobNamePrefix);
   handshake.has_other_ranks = rank_list.find('*') == std::string_view::npos
                                   ? std::ranges::count(rank_list, '.') > 1

@@ -22,7 +22,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | Only gateways hold copies, and misses travel in rounds | [cost of a miss](miss-cost.md), [fewer rounds](get-rounds.md) |
 | Messages have their own routes and flow control | [routes](message-routes.md), [flow control](messaging-flow-control.md) |
 | PMIx programs get banyan's own client | [client](pmix-client.md), [its loader](client-loader.md), [front ends](mpi-front-ends.md) |
-| A fence across jobs builds on each job's own, and fails with an announced end | [groups across jobs](groups-across-jobs.md) |
+| A fence across jobs builds on each job's own, and fails with an announced end | [groups across jobs](groups-across-jobs.md), [their values](values-across-jobs.md), [Open MPI's handshake](open-mpi-handshake.md) |
 | A session ends with its own process, and a job with its last writer | [program identity](program-identity.md), [job end](job-end.md), [signals](signal-state.md) |
 | A result is derived from structured failures, and synced before it is confirmed | [result](job-result.md), [confirmed events](confirmed-events.md) |
 | A child job is an ordinary run that is admitted at once or refused | [child jobs](child-jobs.md) |

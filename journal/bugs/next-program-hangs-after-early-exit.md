@@ -21,3 +21,6 @@ at the program's exit was not built: it would kill scripts that save their logs,
 The [attempt for libbanyan](wrapper-delays-crash.md) does not apply, because that exit is no certain death: until its second program starts,
 the healthy job of `serial_step_exceeds_restart_timeout` also has a script that continues after an unfinalized exit, and that of `slow_peer_exceeds_restart_timeout` a
 peer that stays initialized. Either can last for any time, so a rule that ends the hanging job also ends a healthy one. A crash is no different, since a script may retry.
+
+**The program's status.** banyan's PMIx client could report it, and the hanging reproducers have a signal or a status of 3 where the healthy ones have 0. That separates these scripts but not their classes:
+`slow_peer_exceeds_restart_timeout` with a status of 1 and `;` is as healthy. It was not built.

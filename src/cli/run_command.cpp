@@ -21,6 +21,7 @@
 #include "cli/results/summary.hpp"
 #include "cli/results/trace.hpp"
 #include "cli/stdio/job_inputs.hpp"
+#include "cli/stdio/signal_filter.hpp"
 #include "cli/stdio/termination_signals.hpp"
 #include "cli/steps/reservation.hpp"
 #include "cli/text/diagnostic.hpp"
@@ -127,6 +128,7 @@ int execute_plan(const RunRequest& request, const Placement& placement, LaunchPl
   if (!request.tree_path) plan.output_files.truncate_files();
   files.truncate_files();
   deferral.reset();
+  filter_signal_handlers();
   const Duration elapsed_time = plan.time_limit.get_elapsed_time();
   for (JobPlan& job : plan.jobs) reduce_time_limit(job.spec, elapsed_time);
 
@@ -186,6 +188,7 @@ LaunchPlan plan_queued_jobs(const RunRequest& request, const Placement& placemen
 
 int run_step(RunRequest& request, std::optional<TerminationDeferral>& deferral) {
   Reservation reservation = read_reservation(*request.tree_path);
+  ignore_signal_senders(reservation.signal_sender_pids);
   reservation.apply_member_settings(request);
   TreeClient tree = connect_to_tree(request, std::move(reservation.tree));
   const wire::TreeDescriptionT description =

@@ -7,6 +7,7 @@
 
 #include "cli/request/broadcast_files.hpp"
 #include "cli/results/summary.hpp"
+#include "cli/stdio/signal_filter.hpp"
 #include "core/coordinator/job_coordinator.hpp"
 #include "os/scheduling/cpu_wait.hpp"
 #include "wire/resident_generated.h"
@@ -64,6 +65,7 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
                       .on_closed = [this] { handle_root_lost("terminated unexpectedly"); }});
   for (const int signal_number : list_termination_signals()) signals_.add(signal_number);
   for (const int signal_number : kForwardedSignals) signals_.add(signal_number);
+  filter_signal_handlers();
   output_files_.start_writing(console_, std::bind_front(&Launcher::handle_file_error, this));
   std::signal(SIGPIPE, SIG_IGN);
   watch_signals();

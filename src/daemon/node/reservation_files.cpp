@@ -8,6 +8,7 @@
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/environment.hpp"
+#include "os/process/scheduler_signals.hpp"
 #include "wire/reservation_generated.h"
 
 namespace banyan {
@@ -52,6 +53,7 @@ void ReservationFiles::attach_rank(const Job& job, Rank /*rank*/, RankInheritanc
     reservation.member->explicit_variable_names.emplace_back(os::get_variable_name(entry));
   }
   reservation.member->programs.clear();
+  reservation.signal_sender_pids = os::list_signalling_processes();
   reservation.key = key_;
   reservation.root = make_contact(mesh_.get_entry(kRootNode));
   for (const NodeIndex node : select_contact_nodes(mesh_).to_vector()) {

@@ -94,7 +94,8 @@ ProcessState parse_state(std::string_view line) {
   constexpr int kNameField = 2;
   // With their numbers in proc(5).
   constexpr auto kFields = std::to_array<std::pair<int, uint64_t ProcessState::*>>(
-      {{9, &ProcessState::flags},
+      {{4, &ProcessState::parent_pid},
+       {9, &ProcessState::flags},
        {20, &ProcessState::thread_count},
        {22, &ProcessState::start_time},
        {24, &ProcessState::resident_page_count},

@@ -19,6 +19,7 @@ std::string read_process_name(pid_t pid);
 // Fields of a `stat` file, as in proc(5).
 struct ProcessState {
   char letter = 'X';  // as in ps
+  uint64_t parent_pid = 0;
   uint64_t flags = 0;
   uint64_t thread_count = 0;
   uint64_t start_time = 0;  // in clock ticks since the boot

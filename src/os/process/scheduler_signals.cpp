@@ -14,6 +14,7 @@
 #include "os/io/system_error.hpp"
 #include "os/process/descendants.hpp"
 #include "os/process/process.hpp"
+#include "os/process/process_info.hpp"
 
 namespace banyan::os {
 namespace {
@@ -23,13 +24,6 @@ sigset_t make_sigterm_set() {
   ::sigemptyset(&signals);
   ::sigaddset(&signals, SIGTERM);
   return signals;
-}
-
-std::vector<int> list_scheduler_signals() {
-  std::vector<int> numbers{SIGHUP,  SIGINT,  SIGQUIT, SIGABRT,   SIGUSR1, SIGUSR2, SIGPIPE, SIGALRM,
-                           SIGTERM, SIGXCPU, SIGXFSZ, SIGVTALRM, SIGPROF, SIGIO,   SIGPWR};
-  for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) numbers.push_back(number);
-  return numbers;
 }
 
 // A child that exits at the first of the blocked `signals`. It leaves the process group, which is
@@ -44,6 +38,23 @@ pid_t fork_signal_probe(const sigset_t& signals) {
 }
 
 }  // namespace
+
+std::vector<int> list_scheduler_signals() {
+  std::vector<int> numbers{SIGHUP,  SIGINT,  SIGQUIT, SIGABRT,   SIGUSR1, SIGUSR2, SIGPIPE, SIGALRM,
+                           SIGTERM, SIGXCPU, SIGXFSZ, SIGVTALRM, SIGPROF, SIGIO,   SIGPWR};
+  for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) numbers.push_back(number);
+  return numbers;
+}
+
+std::vector<pid_t> list_signalling_processes() {
+  std::vector<pid_t> pids{::getpid()};
+  if (!is_in_slurm_job()) return pids;
+  for (pid_t pid = ::getppid(); pid > 1;
+       pid = static_cast<pid_t>(read_process_state(pid).parent_pid)) {
+    pids.push_back(pid);
+  }
+  return pids;
+}
 
 void ignore_scheduler_signals() {
   for (const int signal_number : list_scheduler_signals()) std::signal(signal_number, SIG_IGN);

@@ -2,11 +2,21 @@
 // limit, and any signal for sbatch --signal. These are meant for the ranks, which get them too.
 #pragma once
 
+#include <sys/types.h>
+
+#include <vector>
+
 #include "os/io/file_descriptor.hpp"
 
 namespace banyan::os {
 
-// Ignores every signal that would end the process, except SIGKILL and those of hardware faults.
+// Every signal that would end a process, except SIGKILL and those of hardware faults.
+std::vector<int> list_scheduler_signals();
+
+// Those that signal all processes of a daemon's ranks: the calling daemon, and in a Slurm job its
+// ancestors, which include its task and slurmstepd.
+std::vector<pid_t> list_signalling_processes();
+
 void ignore_scheduler_signals();
 
 // For a Slurm task, which must have one thread. With proctrack/linuxproc Slurm signals all of a

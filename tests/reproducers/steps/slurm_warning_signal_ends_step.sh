@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Slurm's warning signal, as from sbatch --signal=TERM@600, also reaches a step's launcher, which then ends the step.
 # CONTROL=1 runs the same model behind the same script, without --reserve.
 . "$(dirname "$0")/../support/site.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With --reserve, --signal XCPU kills the step's launcher, so the ranks are killed without their warning.
 # CONTROL=1 runs the same model behind the same script, without --reserve.
 . "$(dirname "$0")/../support/site.sh"

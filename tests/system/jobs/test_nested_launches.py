@@ -1,6 +1,8 @@
 """A program sees the same in a plain launch, in a step, and in a job that a rank has launched."""
 
 import os
+import signal
+import sys
 
 import pytest
 from harness import BANYAN, ResidentTree
@@ -116,3 +118,41 @@ def test_step_has_the_retry_count_and_the_options_of_its_member(banyan):
     options = ("--reserve", 1, "--retries", 1, "--unbuffered")
     result = banyan.run_job(*options, BANYAN, "run", "sh", "-c", rank_script)
     assert result.assert_success().stdout == "0\n1\n"
+
+
+# With INT, QUIT or TERM, `banyan kill` ends the job.
+SIGNAL_NAMES = ["HUP", "USR1", "USR2", "ALRM", "XCPU", "WINCH", "URG"]
+# It takes each signal synchronously, so a repeated one would be printed before the last one.
+PRINT_SIGNALS = """
+import signal, sys
+numbers = [signal.Signals["SIG" + name] for name in sys.argv[1:]]
+signal.pthread_sigmask(signal.SIG_BLOCK, numbers)
+print("ready")
+while (number := signal.sigwait(numbers)) != numbers[-1]:
+    print(signal.Signals(number).name)
+"""
+
+
+@pytest.mark.parametrize("wrapper", [(), ("timeout", 600)], ids=["direct", "other_group"])
+def test_step_gets_each_signal_of_its_member_once(banyan, tmp_path, wrapper):
+    script = ("sh", "-c", f'trap : {" ".join(SIGNAL_NAMES)}; "$@"; exit', "script", *wrapper)
+    step = (BANYAN, "run", sys.executable, "-c", PRINT_SIGNALS, *SIGNAL_NAMES)
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 2, "--ppn", 1) as tree:
+        job = tree.start_command("run", "--job-name", "member", "--reserve", 2, *script, *step)
+        job.wait_for_output("ready", 2)
+        for name in SIGNAL_NAMES:
+            tree.run_command("kill", "--signal", name, "--name", "member").assert_success()
+            if name != SIGNAL_NAMES[-1]:
+                job.wait_for_output(f"SIG{name}", 2)
+        expected_lines = ["ready", *(f"SIG{name}" for name in SIGNAL_NAMES[:-1])]
+        assert job.wait_for_exit().assert_success().get_sorted_lines() == sorted(2 * expected_lines)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1, signal.SIGALRM])
+def test_script_can_signal_its_step(banyan, tmp_path, number):
+    script = (
+        "banyan run sh -c 'touch started; exec sleep 600' & "
+        f"until [ -e started ]; do sleep 0.02; done; kill -{number:d} $!; wait $!; echo $?"
+    )
+    result = banyan.run_job("--reserve", 1, "sh", "-c", script, cwd=tmp_path, environment=PATH)
+    assert result.assert_success().stdout == f"{128 + number}\n"

@@ -26,7 +26,19 @@ adds to ranks needs no list. The record is opaque, so that `env | grep RANK` doe
 - **sbatch in a rank.** The new job inherits the record, and Slurm often sets the same `CUDA_VISIBLE_DEVICES=0`. Restoring the old job's list would have made it the user's.
   The record names the scheduler's job, and in another one only the launch's variables are undone.
 
+## Cost
+
+The record has 1,034 bytes in a plain launch. 60 alternating cold launches of `true`, on 4 CPUs of a busy machine, in ms (minimum, median, maximum):
+
+| Ranks | 0.4.0 | With the record |
+|---|---|---|
+| 1 | 12.5, 22.0, 34.6 | 11.1, 22.2, 37.9 |
+| 128 | 71.1, 92.1, 119.7 | 69.9, 91.1, 133.3 |
+
 ## What remains of the lists
 
 The lists of identity and layout variables stay, because srun, mpirun and PALS leave no record. So does the comparison of a GPU list with the scheduler's, which the outermost
 launcher needs. A script that sets a variable to the value that it already has, or unsets one that the daemon has removed, changes nothing.
+Neither does the record cover what the launcher itself removes: after an outer `--gpu-bind`, a nested job no longer sees `SLURM_GPUS_PER_TASK`.
+
+`tests/system/jobs/test_nested_launches.py` compares the whole environments of a plain launch, a step, a nested job and a successor.

@@ -223,6 +223,18 @@ def test_intel_tile_and_its_gpu_exclude_each_other(
     assert_second_launch_waits(banyan, prefix, tmp_path, *lists)
 
 
+@pytest.mark.known_issue
+@pytest.mark.xfail(reason="a known issue")
+def test_flat_index_names_a_tile_of_an_intel_gpu(banyan, prefix, tmp_path):
+    """The topology's model has two tiles, so the flat index 1 is a part of GPU 0."""
+    variables = write_topology(tmp_path, INTEL)
+    lists = [
+        variables | {"ZE_FLAT_DEVICE_HIERARCHY": hierarchy, "ZE_AFFINITY_MASK": mask}
+        for hierarchy, mask in (("FLAT", "1"), ("COMPOSITE", "0"))
+    ]
+    assert_second_launch_waits(banyan, prefix, tmp_path, *lists)
+
+
 @pytest.mark.parametrize(("order", "expected_digit"), [("FASTEST_FIRST", 1), ("PCI_BUS_ID", 0)])
 def test_index_names_the_gpu_that_cuda_gives_it(banyan, prefix, tmp_path, order, expected_digit):
     """Of two models, the second on the PCI bus is the faster."""

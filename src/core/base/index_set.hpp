@@ -56,7 +56,11 @@ class IndexSet {
   void erase(uint32_t index) { *this = *this - from_indexes({index}); }
 
   IndexSet operator|(const IndexSet& other) const;
-  IndexSet operator&(const IndexSet& other) const { return *this - (*this - other); }
+  // A difference searches its right operand, so the smaller set is the left one.
+  IndexSet operator&(const IndexSet& other) const {
+    return ranges_.size() <= other.ranges_.size() ? *this - (*this - other)
+                                                  : other - (other - *this);
+  }
   IndexSet operator-(const IndexSet& other) const;
   IndexSet& operator|=(const IndexSet& other);
   auto operator<=>(const IndexSet&) const = default;

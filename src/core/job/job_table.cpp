@@ -77,6 +77,7 @@ void JobTable::add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks,
   job.dead_ranks |= newly_dead_ranks;
   job.finished_lost_ranks |= newly_dead_ranks & finished_ranks;
   if (!finished_ranks.contains(newly_dead_ranks)) ++job.dead_ranks_epoch;
+  if (self_ != kRootNode) job.encoded_failed_ranks = job.get_failed_ranks().to_wire();
   for (JobObserver* observer : observers_) observer->on_ranks_died(job, newly_dead_ranks);
 }
 

@@ -46,6 +46,7 @@ struct Job {
   IndexSet finished_lost_ranks;
   IndexSet finished_ranks;        // on the root: those that are known to have exited without dying
   uint64_t dead_ranks_epoch = 0;  // equal epochs mean equal results of get_failed_ranks
+  std::vector<wire::IndexRange> encoded_failed_ranks;  // that result, which every local rank gets
 };
 
 // A child job that a rank has requested, and that has no launcher of its own.

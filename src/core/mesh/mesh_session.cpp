@@ -323,6 +323,8 @@ void MeshSession::request_dials() {
 void MeshSession::check_for_stall(std::optional<NodeIndex> known_relay) {
   overdue_count_ = std::exchange(checked_count_, acknowledged_count_ + retained_frames_.size());
   if (is_stopped_ || acknowledged_count_ >= overdue_count_) return;
+  // A peer whose kernel acknowledges is slow or paused, and further links would only slow it more.
+  if (link_ != 0 && (!route_ || route_->is_direct()) && !is_blocked_by_link()) return;
   if (known_relay && known_relay != peer_) send_probe({.relay = *known_relay});
   probe_relays();
 }

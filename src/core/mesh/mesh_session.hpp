@@ -71,8 +71,8 @@ class MeshSession {
   bool handle_unnumbered_frame(MeshRoute route, const Frame& frame);
   // Returns true if `frame` is the next one to deliver.
   bool accept_frame(MeshRoute route, const Frame& frame, uint64_t sequence);
-  // If a frame that was queued before the previous call is unacknowledged, probes through relays
-  // without waiting for the transport to fail the link. `known_relay` is always among them.
+  // If a frame that was queued before the previous call is unacknowledged, and no working link has
+  // it, probes through relays at once. `known_relay` is always among them.
   void check_for_stall(std::optional<NodeIndex> known_relay);
   // Replaces a link that waits in a backoff, TCP's or this session's.
   void redial_if_stalled();

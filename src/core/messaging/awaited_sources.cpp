@@ -38,10 +38,8 @@ void AwaitedSources::handle_fragment(const MessageRecord& record) {
   }
 }
 
-void AwaitedSources::end_sources(IndexRange sources) {
-  if (offering_sources_.intersects(sources)) {
-    offering_sources_ = offering_sources_ - IndexSet(sources);
-  }
+void AwaitedSources::end_sources(const IndexSet& sources) {
+  if (!(offering_sources_ & sources).empty()) offering_sources_ = offering_sources_ - sources;
 }
 
 void AwaitedSources::choose_next_source() {

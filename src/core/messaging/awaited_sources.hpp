@@ -22,7 +22,7 @@ class AwaitedSources {
   void add_offer(Rank source);
   // The last fragment of a message ends the receives that it matches.
   void handle_fragment(const MessageRecord& record);
-  void end_sources(IndexRange sources);
+  void end_sources(const IndexSet& sources);
 
  private:
   void choose_next_source();

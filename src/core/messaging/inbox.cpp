@@ -1,5 +1,6 @@
 #include "core/messaging/inbox.hpp"
 
+#include "core/messaging/erase_ranks.hpp"
 #include "core/messaging/packet_body.hpp"
 
 namespace banyan::messaging {
@@ -117,15 +118,11 @@ void Inbox::handle_pull_ready(Rank source) {
   push_queued_fragments();
 }
 
-void Inbox::end_sources(IndexRange sources) {
+void Inbox::end_sources(const IndexSet& sources) {
   awaited_sources_.end_sources(sources);
   if (pulled_source_ && sources.contains(*pulled_source_)) pulled_source_.reset();
-  sources_to_pull_.erase(sources_to_pull_.lower_bound(sources.first),
-                         sources_to_pull_.lower_bound(sources.end));
-  for (auto source = watched_sources_.find_next(sources.first); source && *source < sources.end;
-       source = watched_sources_.find_next(*source + 1)) {
-    report_end_if_drained(*source);
-  }
+  erase_ranks(sources_to_pull_, sources);
+  for (const Rank source : (watched_sources_ & sources).to_vector()) report_end_if_drained(source);
   push_queued_fragments();
 }
 

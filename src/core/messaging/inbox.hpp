@@ -50,7 +50,7 @@ class Inbox {
   void handle_pull_ready(Rank source);
   void handle_offer(NodeIndex origin, Rank source);
   // These ranks have exited or died.
-  void end_sources(IndexRange sources);
+  void end_sources(const IndexSet& sources);
   // Returns the eager credit of the queued fragments. Call it before destruction.
   void discard_fragments();
 

@@ -62,7 +62,7 @@ void JobEndpoint::handle_record(NodeIndex origin, const MessageRecord& record, B
     case RecordKind::Exited:
       if (context_.has_ended(record.source())) return;
       context_.exited_ranks.insert(record.source());
-      end_peers({record.source(), record.source() + 1});
+      end_peers(IndexSet::from_indexes({record.source()}));
       break;
     default:
       handle_inbox_record(origin, record, data);
@@ -127,7 +127,7 @@ void JobEndpoint::end_local_rank(Rank rank) {
   for (const NodeIndex node : nodes.to_vector()) report_exit(node, rank);
 }
 
-void JobEndpoint::end_peers(IndexRange ranks) {
+void JobEndpoint::end_peers(const IndexSet& ranks) {
   outbox_.fail_destinations(ranks);
   for (auto& [rank, inbox] : inboxes_) inbox.end_sources(ranks);
 }

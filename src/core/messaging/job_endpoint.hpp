@@ -28,7 +28,7 @@ class JobEndpoint {
   void handle_record(NodeIndex origin, const MessageRecord& record, ByteSpan data);
   void end_local_rank(Rank rank);
   // JobContext::has_ended has become true for these ranks.
-  void end_peers(IndexRange ranks);
+  void end_peers(const IndexSet& ranks);
   void remove_nodes(const IndexSet& dead_nodes);
   void discard_fragments();
 

@@ -55,9 +55,7 @@ class Messenger::Implementation : public JobObserver {
   }
 
   void on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) override {
-    if (JobEndpoint* endpoint = find_endpoint(job.id)) {
-      for (const IndexRange ranks : newly_dead_ranks.get_ranges()) endpoint->end_peers(ranks);
-    }
+    if (JobEndpoint* endpoint = find_endpoint(job.id)) endpoint->end_peers(newly_dead_ranks);
   }
 
   void on_job_removed(const Job& job) override {

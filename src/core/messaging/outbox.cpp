@@ -1,5 +1,7 @@
 #include "core/messaging/outbox.hpp"
 
+#include "core/messaging/erase_ranks.hpp"
+
 namespace banyan::messaging {
 namespace {
 
@@ -223,19 +225,19 @@ bool Outbox::offer_message(Rank source, Rank destination) {
 
 void Outbox::handle_offer_received(const MessageRecord& record) {
   if (const auto entry = sources_.find(record.source()); entry != sources_.end()) {
-    entry->second.complete_offer({record.destination(), record.destination() + 1});
+    entry->second.complete_offer(record.destination());
   }
 }
 
-void Outbox::Source::complete_offer(IndexRange ranks) {
-  if (!offer_destination || !ranks.contains(*offer_destination)) return;
+void Outbox::Source::complete_offer(Rank destination) {
+  if (offer_destination != destination) return;
   offer_destination.reset();
   listener->on_offer_completed();
 }
 
-void Outbox::Source::fail_offered_messages(IndexRange ranks) {
-  if (!offered_ranks.intersects(ranks)) return;
-  const IndexSet lost_ranks = offered_ranks & IndexSet(ranks);
+void Outbox::Source::fail_offered_messages(const IndexSet& ranks) {
+  const IndexSet lost_ranks = offered_ranks & ranks;
+  if (lost_ranks.empty()) return;
   offered_ranks = offered_ranks - lost_ranks;
   for (const Rank rank : lost_ranks.to_vector()) {
     listener->on_send_outcome(make_offer_failure(rank));
@@ -257,16 +259,17 @@ void Outbox::handle_delivered(const MessageRecord& record) {
       {record.destination(), record.message_count(), record.amount(), false});
 }
 
-void Outbox::fail_destinations(IndexRange destinations) {
-  queues_.erase(queues_.lower_bound(destinations.first), queues_.lower_bound(destinations.end));
-  for (auto& [rank, source] : sources_) {
-    source.complete_offer(destinations);
-    auto pending = source.destinations.lower_bound(destinations.first);
-    while (pending != source.destinations.end() && pending->first < destinations.end) {
-      source.pending_cost -= pending->second.cost;
-      source.listener->on_send_outcome({pending->first, 0, pending->second.cost, true});
-      pending = source.destinations.erase(pending);
+void Outbox::fail_destinations(const IndexSet& destinations) {
+  erase_ranks(queues_, destinations);
+  for (auto& entry : sources_) {
+    Source& source = entry.second;
+    if (const auto rank = source.offer_destination; rank && destinations.contains(*rank)) {
+      source.complete_offer(*rank);
     }
+    erase_ranks(source.destinations, destinations, [&](const auto& pending) {
+      source.pending_cost -= pending.second.cost;
+      source.listener->on_send_outcome({pending.first, 0, pending.second.cost, true});
+    });
     source.fail_offered_messages(destinations);
   }
 }

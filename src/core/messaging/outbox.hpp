@@ -38,7 +38,7 @@ class Outbox {
   void handle_await(const MessageRecord& record);
   void handle_offer_received(const MessageRecord& record);
   // Fails the pending sends to these ranks.
-  void fail_destinations(IndexRange destinations);
+  void fail_destinations(const IndexSet& destinations);
 
  private:
   struct PendingSends {
@@ -55,9 +55,9 @@ class Outbox {
     std::optional<Rank> offer_destination;  // of the unanswered Offer
     IndexSet offered_ranks;                 // destinations with an Offer, and no fragment since
 
-    // Does nothing unless `ranks` contains offer_destination.
-    void complete_offer(IndexRange ranks);
-    void fail_offered_messages(IndexRange ranks);
+    // Does nothing unless `destination` is offer_destination.
+    void complete_offer(Rank destination);
+    void fail_offered_messages(const IndexSet& ranks);
   };
   struct DestinationQueue {
     FairQueue<Rank, Fragment> fragments;  // by source; never empty

@@ -168,10 +168,9 @@ IndexSet Prober::divide_targets(const IndexSet& covered_nodes, const RoundOption
 }
 
 // A delegate's pauses add to its targets' own, on both ways. Dials would keep a starved machine
-// silent, so its nodes stay with their delegates. A target that has returned remains one until its
-// lease is renewed.
+// silent, so its nodes stay with their delegates.
 IndexSet Prober::select_overdue_targets(const RoundOptions& options) const {
-  if (options.overdue_nodes.empty() && options.unrenewed_nodes.empty()) return {};
+  if (options.overdue_nodes.empty()) return {};
   const NodeTable& table = *context_.table;
   std::map<uint32_t, uint32_t> stale_node_counts;  // by machine index
   for (const NodeIndex node : options.stale_nodes.to_vector()) {
@@ -179,16 +178,12 @@ IndexSet Prober::select_overdue_targets(const RoundOptions& options) const {
   }
   stale_node_counts.erase(table.get_machine_index(kRootNode));
   IndexSet nodes;
-  for (const NodeIndex node :
-       (options.overdue_nodes | (options.unrenewed_nodes & targets_)).to_vector()) {
+  for (const NodeIndex node : options.overdue_nodes.to_vector()) {
     if (stale_node_counts[table.get_machine_index(node)] <= PathSearch::kMaxTargetCount) {
       nodes.insert(node);
     }
   }
-  const IndexSet overdue_nodes = nodes & options.overdue_nodes;
-  if (overdue_nodes.size() > kMaxTargetCount) return {};
-  return overdue_nodes |
-         take_first_nodes(nodes - overdue_nodes, kMaxTargetCount - overdue_nodes.size());
+  return nodes.size() > kMaxTargetCount ? IndexSet() : nodes;
 }
 
 IndexSet Prober::find_possible_delegates() const {

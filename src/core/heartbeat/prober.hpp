@@ -34,9 +34,6 @@ class Prober {
     bool is_overloaded = false;
     // In an overload, the stale nodes that are silent for longer than one pause explains.
     IndexSet overdue_nodes;
-    // In an overload, the nodes that have returned from a silence, and whose leases are not
-    // renewed.
-    IndexSet unrenewed_nodes;
   };
 
   Prober(const Context& context, PeerLinks& links);

@@ -23,7 +23,7 @@ inline constexpr Duration kRootTimeout = 4 * kHeartbeatInterval;
 inline constexpr Duration kBypassTimeout = 6 * kHeartbeatInterval;
 // A node of a resident tree is declared dead.
 inline constexpr Duration kFailureTimeout = 22 * kHeartbeatInterval;
-// A node kills its ranks, and a root that commits nothing exits.
+// A node stops its ranks. A node or root that has learned of no commit for this long exits.
 inline constexpr Duration kLeaseDuration = std::chrono::seconds(8);
 // Replaces the failure timeout during a search or an overload. The node's lease ends soon after.
 inline constexpr Duration kMaxFailureTimeout = kLeaseDuration - kSuspicionTimeout;

@@ -19,9 +19,9 @@ struct Lease {
   TimePoint expiry_time;
 };
 
-// Ends a process whose lease is not renewed. Overload delays renewals without any fault, so the
-// time for which this thread or the root has waited for a CPU since the lease began does not count,
-// nor does a suspension. The watchdog keeps the ranks stopped from the lease's expiry_time on.
+// Ends a process that learns of no commit. Overload delays commits without any fault, so the time
+// for which this thread or the root has waited for a CPU since the last one does not count, nor
+// does a suspension. The watchdog keeps the ranks stopped from the lease's expiry_time on.
 class ExpiryTimer {
  public:
   struct Callbacks {

@@ -17,6 +17,8 @@ class LeaseTracker {
       : self_(self), failure_timeout_(failure_timeout) {}
 
   bool has_lease() const { return start_time_.has_value(); }
+  // A lower bound for the last heartbeat, which may have waited for this node's pause to end.
+  TimePoint get_send_time() const { return send_time_; }
 
   // For each new heartbeat of an elected root. Returns a lease if it is longer than the last one.
   std::optional<Lease> add_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
@@ -35,6 +37,11 @@ class LeaseTracker {
       uncommitted_start_times_[heartbeat.sequence] =
           answered->second - (2 * round_count + 3) * kHeartbeatInterval / 2;
     }
+    const Round round = get_round(heartbeat.sequence);
+    send_time_ = round_ ? send_time_ + std::max<Round>(round - *round_, 0) * kHeartbeatInterval : now;
+    if (answered != receive_times_.end()) send_time_ = std::max(send_time_, answered->second);
+    send_time_ = std::min(send_time_, now);
+    round_ = round;
     receive_times_[heartbeat.sequence] = now;
     return commit_leases(heartbeat.committed_sequence, now);
   }
@@ -57,6 +64,8 @@ class LeaseTracker {
   NodeIndex self_;
   Duration failure_timeout_;
   Ballot ballot_ = 0;
+  std::optional<Round> round_;  // of the last heartbeat
+  TimePoint send_time_;
   std::map<Sequence, TimePoint> receive_times_;
   std::map<Sequence, TimePoint> uncommitted_start_times_;
   std::optional<TimePoint> start_time_;  // of the longest lease

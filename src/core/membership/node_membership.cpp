@@ -24,10 +24,15 @@ NodeMembership::NodeMembership(Scheduler& scheduler, Transport& transport,
                         .on_incoming_link_closed =
                             std::bind_front(&NodeMembership::handle_closed_link, this)}),
       lease_tracker_(self, get_failure_timeout(context_.table->is_resident())),
-      lease_(
+      lease_expiry_time_(scheduler.get_time() + kFirstLeaseDuration),
+      exit_time_(lease_expiry_time_),
+      exit_timer_(
           scheduler, kFirstLeaseDuration, /*warning_lead_time=*/kRootTimeout,
           {.get_cpu_wait_time = [this] { return callbacks_.get_cpu_wait_time() + root_wait_time_; },
-           .on_deferred = callbacks_.on_exit_deferred,
+           .on_deferred = [this](Duration deferral) {
+             cpu_wait_deferral_ = deferral;
+             report_exit_deferral();
+           },
            .on_expiring =
                [&scheduler, self] {
                  log_event(scheduler, "lease_expiring", IndexSet::from_indexes({self}),
@@ -43,7 +48,19 @@ NodeMembership::NodeMembership(Scheduler& scheduler, Transport& transport,
 }
 
 void NodeMembership::end_startup() {
-  if (!lease_tracker_.has_lease()) lease_.set_deadline(context_.get_time() + kLeaseDuration);
+  if (lease_tracker_.has_lease()) return;
+  lease_expiry_time_ = context_.get_time() + kLeaseDuration;
+  set_exit_time(lease_expiry_time_);
+}
+
+void NodeMembership::set_exit_time(TimePoint time) {
+  exit_time_ = std::max(time, lease_expiry_time_);
+  exit_timer_.set_deadline(exit_time_);
+  report_exit_deferral();
+}
+
+void NodeMembership::report_exit_deferral() const {
+  callbacks_.on_exit_deferred(exit_time_ - lease_expiry_time_ + cpu_wait_deferral_);
 }
 
 void NodeMembership::send_dial_request(const wire::MeshDialRequestT& request) {
@@ -80,7 +97,7 @@ Relay* NodeMembership::find_root_relay() {
 }
 
 void NodeMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame) {
-  if (is_fenced_out_ || lease_.has_expired()) return;
+  if (is_fenced_out_ || exit_timer_.has_expired()) return;
   if (const auto heartbeat =
           Heartbeat::from_frame(frame, {context_.self, context_.self + 1}, context_.view)) {
     handle_heartbeat(link, *heartbeat, frame);
@@ -180,8 +197,15 @@ void NodeMembership::follow_root(const Heartbeat& heartbeat, const Frame& frame)
   if (relays_by_node_ != heartbeat.relays) callbacks_.on_relays(relays_by_node_ = heartbeat.relays);
   if (const auto lease = lease_tracker_.add_heartbeat(heartbeat, now)) {
     check_invariant(lease->expiry_time <= now + kLeaseDuration, "a lease starts in the past");
-    lease_.set_deadline(lease->expiry_time);
+    lease_expiry_time_ = lease->expiry_time;
     callbacks_.on_lease(*lease);
+  }
+  // A lease needs two heartbeats and a quorum between two pauses of this node. One heartbeat shows
+  // that a root with a quorum counts it as live. Only a commit yields a lease.
+  const std::pair position(heartbeat.get_ballot(), heartbeat.committed_sequence);
+  if (heartbeat.committed_sequence != 0 && position > committed_position_) {
+    committed_position_ = position;
+    set_exit_time(lease_tracker_.get_send_time() + kLeaseDuration);
   }
   std::erase_if(relays_, [&](const auto& entry) {
     return entry.second.get_heartbeat_time() < now - kFailureTimeout;

@@ -30,6 +30,8 @@ class NodeMembership final : public Membership {
   bool shows_root_without_input(const membership::Heartbeat& heartbeat,
                                 const membership::Relay& relay) const;
   void follow_root(const membership::Heartbeat& heartbeat, const Frame& frame);
+  void set_exit_time(TimePoint time);
+  void report_exit_deferral() const;
   void flush_dial_requests(const Frame& heartbeat_frame, const membership::Relay& relay);
   void handle_answer(const wire::MembershipAnswer& answer, const Frame& frame);
   void handle_indirect_probe(LinkId link, const wire::MembershipIndirectProbe& probe,
@@ -65,7 +67,13 @@ class NodeMembership final : public Membership {
   membership::LeaseTracker lease_tracker_;
   uint32_t root_wait_time_ms_ = 0;  // as in the last heartbeat
   Duration root_wait_time_{};
-  membership::ExpiryTimer lease_;
+  TimePoint lease_expiry_time_;
+  // The node exits kLeaseDuration after the last heartbeat with a new commit, and not before its
+  // lease has expired.
+  std::pair<membership::Ballot, membership::Sequence> committed_position_;
+  TimePoint exit_time_;
+  Duration cpu_wait_deferral_{};
+  membership::ExpiryTimer exit_timer_;
   failover::Voter voter_{context_};
   failover::RootCrashCheck crash_check_;
   failover::SuccessorSearch search_;

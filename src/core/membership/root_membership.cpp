@@ -119,20 +119,8 @@ void RootMembership::start_round() {
                                          .is_urgent = bypass_policy_.is_death_overdue(),
                                          .keeps_targets = !state_.is_view_published(),
                                          .is_overloaded = is_overloaded(),
-                                         .overdue_nodes = overdue_nodes,
-                                         .unrenewed_nodes = update_unrenewed_nodes()});
+                                         .overdue_nodes = overdue_nodes});
   schedule_round();
-}
-
-// An answer ends a node's silence, but only a later heartbeat renews its lease.
-IndexSet RootMembership::update_unrenewed_nodes() {
-  if (!is_overloaded()) {
-    return_sequences_ = {};
-    return {};
-  }
-  const IndexSet renewed_nodes = SequenceTable(return_sequences_).merge_table(state_.answers);
-  return_sequences_ = return_sequences_.select_nodes(context_.get_live_nodes() - renewed_nodes);
-  return return_sequences_.find_nodes_since(0);
 }
 
 void RootMembership::schedule_round() {
@@ -195,10 +183,6 @@ void RootMembership::advance_round() {
     update_suspects();
     stale_nodes_ = find_silent_nodes(kBypassTimeout) - get_starting_nodes();
     propose_change();
-    // The renewals of leases wait in the queues of starved machines, which no kernel reports.
-    if (is_overloaded()) {
-      state_.cpu_wait_time_ms += kHeartbeatInterval / std::chrono::milliseconds(1);
-    }
     if (state_.is_view_published()) {
       publish_view(bypass_policy_.choose_bypasses(get_starting_nodes(), is_overloaded()));
     }
@@ -466,8 +450,7 @@ void RootMembership::record_answers(NodeIndex sender, const SequenceTable& answe
     return;
   }
   newest_answered_sequence_ = std::max(newest_answered_sequence_, answers.find_max_sequence());
-  if (const IndexSet returned_nodes = raised_nodes & stale_nodes_; !returned_nodes.empty()) {
-    return_sequences_.raise_nodes(returned_nodes, sent_sequence_);
+  if (!(raised_nodes & stale_nodes_).empty()) {
     stale_nodes_ = stale_nodes_ - raised_nodes;
     end_outage();
   }

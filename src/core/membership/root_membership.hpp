@@ -54,9 +54,6 @@ class RootMembership final : public Membership {
   void commit_heartbeats();
 
   void start_round();
-  // In an overload, returns the nodes that may lack a lease for the answer that ended their
-  // silence.
-  IndexSet update_unrenewed_nodes();
   void schedule_round();
   void advance_round();
   bool is_overloaded() const;
@@ -109,8 +106,6 @@ class RootMembership final : public Membership {
   membership::SequenceTable suspect_sequences_;  // the last round in which each was one
   std::multimap<membership::Sequence, std::function<void()>> commit_callbacks_;
   IndexSet stale_nodes_;  // silent for kBypassTimeout
-  // The last heartbeat before a stale node's answer arrived, until the node answers a later one.
-  membership::SequenceTable return_sequences_;
   bool has_outage_ended_ = false;
   // Heartbeats that do not wait for the next round, so that overdue leases are renewed at once.
   uint32_t urgent_heartbeat_count_ = 0;

@@ -3,9 +3,8 @@
 //   starter     what the spawner executed. Waits for release_starter, then exits, which ends ssh.
 //   watchdog    leads a new session and outlives the starter. When the daemon exits, the
 //    |          lease expires, or on SIGTERM, SIGINT or SIGHUP, it kills all descendants and exits.
-//    |          Inside a Slurm job it ignores these signals. If it was suspended itself, or the
-//    |          daemon has waited for a CPU, it stops the ranks at the expiry, and continues them
-//    if |          the lease is renewed in time.
+//    |          Inside a Slurm job it ignores these signals. During the kill delay, or if it was
+//    |          suspended itself, it only stops the ranks, and continues them at a renewal.
 //    `- daemon  kills its descendants on its own way out too, in case the watchdog is dead.
 //
 // The watchdog's and the daemon's stdin, stdout and stderr are /dev/null. If one of the two is

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 # CPUs: 2
 """Each of 200 daemons repeatedly pauses for 2.8 s and runs for 0.3 s, at a phase of its own.
 Nobody may die. CONTROL=1 uses a cold tree, whose leases need no commit."""

@@ -38,6 +38,7 @@ class SimulatedDaemon final : public DaemonProcess {
   }
 
   void enforce_lease(TimePoint expiry_time) {
+    context_.truth.lease_expiry_times[self_] = expiry_time;
     watchdog_timer_.start(expiry_time + kill_delay_ - process_.get_time(), [this, expiry_time] {
       if (process_.get_time() < expiry_time + kill_delay_) {
         enforce_lease(expiry_time);
@@ -70,7 +71,10 @@ class SimulatedDaemon final : public DaemonProcess {
                lease_.renew_lease(lease);
                main_loop_.unblock_thread();
              },
-         .on_exit_deferred = [this](Duration delay) { kill_delay_ = delay; },
+         .on_exit_deferred = [this](Duration delay) {
+ kill_delay_ = delay;
+ enforce_lease(context_.truth.lease_expiry_times.at(self_));
+ },
          .start_root = [this](const NodeTable&,
                               const wire::CandidacyT& candidacy) { start_root(candidacy); }});
     node_ = std::make_unique<Node>(

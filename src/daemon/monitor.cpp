@@ -52,6 +52,9 @@ void MonitorThread::start_membership(asio::io_context& main_context, ReliableMes
   callbacks.on_view = [&](const View& view) {
     asio::post(main_context, [&mesh, view] { mesh.install_view(view); });
   };
+  callbacks.on_announcements = [&](const Frame& batch) {
+    asio::post(main_context, [&mesh, copy = copy_frame(batch)] { mesh.deliver_batch(copy); });
+  };
   callbacks.on_outage_ended = [&] {
     asio::post(main_context, [&mesh] { mesh.redial_stalled_links(); });
   };
@@ -75,6 +78,11 @@ void MonitorThread::start_membership(asio::io_context& main_context, ReliableMes
   mesh.set_dial_request_sender([this](const wire::MeshDialRequestT& request) {
     post_task([this, request] {
       if (membership_) membership_->send_dial_request(request);
+    });
+  });
+  mesh.set_batch_sender([this](AnnouncementBatch batch) {
+    post_task([this, batch = std::move(batch)] {
+      if (membership_) membership_->set_announcements(batch);
     });
   });
   mesh.set_rank_failure_handler([this] {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "core/base/compression.hpp"
 
 namespace banyan {
@@ -13,6 +15,8 @@ constexpr size_t kReceiptIntervalBytes = size_t{16} << 10;
 constexpr std::chrono::milliseconds kReceiptDelay{20};
 // Receipts are collected for this long before the root looks for entries to erase.
 constexpr std::chrono::milliseconds kEraseDelay{10};
+// Of the announcements in one heartbeat, which must not delay the leases.
+constexpr size_t kMaxBatchBytes = size_t{16} << 10;
 
 // The keys' order is that of the positions.
 std::string get_record_key(LogPosition position) {
@@ -26,6 +30,12 @@ Frame make_envelope(LogPosition position, const IndexSet& recipients, const Fram
                                         .term = position.term,
                                         .content_size = static_cast<uint32_t>(content.size())},
                     compress_bytes(content.get_span()).value_or(content));
+}
+
+Frame replace_recipients(const Frame& envelope, const IndexSet& recipients) {
+  auto announcement = unpack_header<wire::AnnouncementT>(envelope).value();
+  announcement.recipients = recipients.to_wire();
+  return make_frame(announcement, envelope.payload);
 }
 
 bool have_common_node(const IndexSet& left, const IndexSet& right) {
@@ -44,6 +54,10 @@ Announcer::Announcer(Mesh& mesh, RecordStore& records)
         if (mesh_.is_root() || sender.view_epoch != mesh_.get_view().epoch) return;
         handle_announcement(announcement, envelope);
       });
+  mesh.get_dispatcher().add_handler<wire::AnnouncementBatch>(
+      [this](const Sender&, const wire::AnnouncementBatch& batch, const Frame& frame) {
+        handle_batch(batch, frame.payload);
+      });
   if (!mesh.is_root()) return;
   handled_positions_.resize(mesh.get_node_table().get_node_count());
   mesh.add_view_observer([this](const IndexSet&) {
@@ -57,6 +71,24 @@ void Announcer::handle_announcement(const wire::AnnouncementT& announcement,
                                     const Frame& envelope) {
   forward_envelope(IndexSet::from_wire(announcement.recipients), envelope);
   dispatch_announcement(announcement, envelope);
+}
+
+void Announcer::handle_batch(const wire::AnnouncementBatch& batch, Bytes envelopes) {
+  const NodeIndex self = mesh_.get_self();
+  // For any other node the batch may have gaps.
+  if (mesh_.is_root() || batch.term() != mesh_.get_view().get_term() ||
+      decode_node_set(batch.nodes(), {self, self + 1}).empty()) {
+    return;
+  }
+  while (const auto envelope = decode_frame(envelopes)) {
+    const auto announcement = unpack_header<wire::AnnouncementT>(*envelope);
+    if (announcement && LogPosition{announcement->term, announcement->sequence} > last_position_ &&
+        IndexSet::from_wire(announcement->recipients).contains(self)) {
+      dispatch_announcement(*announcement, *envelope);
+    }
+    const size_t size = get_encoded_size(*envelope);
+    envelopes = envelopes.get_slice(size, envelopes.size() - size);
+  }
 }
 
 void Announcer::deliver_if_next(const Frame& envelope) {
@@ -128,6 +160,52 @@ LogPosition Announcer::announce_with_receipts(const IndexSet& recipients, const 
   return last_position_;
 }
 
+void Announcer::expedite_last_announcement() {
+  for (std::vector<Entry>* entries : {&held_entries_, &sent_entries_}) {
+    if (entries->empty() || entries->back().position != last_position_) continue;
+    Entry& entry = entries->back();
+    entry.is_urgent = entry.needs_receipts = true;
+    if (entries == &held_entries_) return;
+    receipts_.request_receipts(entry.recipients);
+    schedule_batch();
+  }
+}
+
+void Announcer::schedule_batch() {
+  batch_timer_.start_unless_pending({}, [this] { send_batch(); });
+}
+
+// A node must get its entries without a gap, so one that lacks an entry which does not fit is no
+// recipient of the later ones.
+void Announcer::send_batch() {
+  const auto end = std::ranges::find_if(sent_entries_ | std::views::reverse, &Entry::is_urgent).base();
+  IndexSet urgent_nodes;
+  for (const Entry& entry : std::ranges::subrange(sent_entries_.begin(), end)) {
+    if (entry.is_urgent) urgent_nodes |= list_pending_nodes(entry);
+  }
+  urgent_nodes = urgent_nodes - mesh_.get_view().dead_nodes;
+  IndexSet omitted_nodes;
+  std::vector<uint8_t> envelopes;
+  for (const Entry& entry : std::ranges::subrange(sent_entries_.begin(), end)) {
+    const IndexSet nodes = (list_pending_nodes(entry) & urgent_nodes) - omitted_nodes ;
+    if (nodes.empty()) continue;
+    const Frame envelope = omitted_nodes.empty()
+                               ? *entry.envelope
+                               : replace_recipients(*entry.envelope, entry.recipients - omitted_nodes);
+    const size_t offset = envelopes.size();
+    if (offset + get_encoded_size(envelope) > kMaxBatchBytes) {
+      omitted_nodes |= nodes;
+      continue;
+    }
+    envelopes.resize(offset + get_encoded_size(envelope));
+    encode_frame(envelope, &envelopes[offset]);
+  }
+  batch_state_ = urgent_nodes.empty()    ? BatchState::kNone
+                 : omitted_nodes.empty() ? BatchState::kComplete
+                                         : BatchState::kPartial;
+  mesh_.send_with_heartbeats({urgent_nodes, Bytes::move_from(std::move(envelopes))});
+}
+
 bool Announcer::have_nodes_handled(const IndexSet& nodes, LogPosition position) const {
   return std::ranges::all_of(nodes.to_vector(), [&](NodeIndex node) {
     return node < handled_positions_.size() && handled_positions_[node] >= position;
@@ -149,6 +227,7 @@ void Announcer::send_or_hold_entry(Entry entry) {
   forward_envelope(entry.recipients, *entry.envelope);
   record_transmission(entry.recipients, *entry.envelope);
   if (entry.needs_receipts) receipts_.request_receipts(entry.recipients);
+  if (entry.is_urgent) schedule_batch();
   sent_entries_.push_back(std::move(entry));
 }
 
@@ -218,25 +297,33 @@ void Announcer::erase_handled_entries() {
       records_.erase_record(get_record_key(entry.position), Urgency::kNone);
     }
   }
-  std::erase_if(sent_entries_,
-                [](const Entry& entry) { return entry.first_pending_node == kRootNode; });
+  const size_t erased_count = std::erase_if(
+      sent_entries_, [](const Entry& entry) { return entry.first_pending_node == kRootNode; });
+  if (erased_count == 0 || batch_state_ == BatchState::kNone) return;
+  if (batch_state_ == BatchState::kPartial || std::ranges::none_of(sent_entries_, &Entry::is_urgent)) {
+    schedule_batch();
+  }
+}
+
+IndexSet Announcer::list_pending_nodes(const Entry& entry) const {
+  IndexSet nodes;
+  for (const NodeIndex node : (entry.recipients & mesh_.get_all_nodes()).to_vector()) {
+    if (handled_positions_[node] < entry.position) nodes.insert(node);
+  }
+  return nodes;
 }
 
 void Announcer::resend_entries() {
   erase_handled_entries();
   unrequested_bytes_ = 0;
   for (const Entry& entry : sent_entries_) {
-    IndexSet nodes;
-    for (const NodeIndex node : (entry.recipients & mesh_.get_all_nodes()).to_vector()) {
-      if (handled_positions_[node] < entry.position) nodes.insert(node);
-    }
-    auto announcement = unpack_header<wire::AnnouncementT>(*entry.envelope).value();
-    announcement.recipients = nodes.to_wire();
-    const Frame envelope = make_frame(announcement, entry.envelope->payload);
+    const IndexSet nodes = list_pending_nodes(entry);
+    const Frame envelope = replace_recipients(*entry.envelope, nodes);
     forward_envelope(nodes, envelope);
     record_transmission(nodes, envelope);
-    if (entry.needs_receipts) receipts_.request_receipts(nodes);
   }
+  // Later views then resend less, and a death that follows a bypass has few entries before it.
+  request_receipts();
 }
 
 void Announcer::forward_envelope(const IndexSet& recipients, const Frame& envelope) {

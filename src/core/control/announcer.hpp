@@ -4,6 +4,9 @@
 // an announcement until its recipients have sent receipts (receipt_relay.hpp), and after a view
 // change sends it again to those that have not. A silent node so holds only its own announcements.
 //
+// A view restarts that delivery, and views are frequent just after a mass failure. So deaths and
+// failed fences also travel with the heartbeats, together with the announcements that precede them.
+//
 // In a resident tree a durable announcement is a record for that long, and is sent once the record
 // is committed. If any node handles it, even one that is then lost with the root, every surviving
 // recipient does.
@@ -35,6 +38,8 @@ class Announcer {
   // Root only: a transient announcement whose receipts are requested at once. Unlike a vote, those
   // wait for no silent node outside their path. Returns the argument for have_nodes_handled.
   LogPosition announce_with_receipts(const IndexSet& recipients, const Frame& frame);
+  // Root only: the heartbeats also carry the announcement that was just made, until its receipts.
+  void expedite_last_announcement();
   // Root only: whether the receipts of all `nodes` show the announcement at `position`.
   bool have_nodes_handled(const IndexSet& nodes, LogPosition position) const;
   // Root only: later announcements to `nodes` wait until the records' updates so far are committed.
@@ -73,6 +78,7 @@ class Announcer {
     std::optional<Frame> envelope;  // none for hold_until_commit
     bool has_record = false;
     bool needs_receipts = false;
+    bool is_urgent = false;  // implies needs_receipts
     BatchNumber required_batch = 0;
     NodeIndex first_pending_node = 0;  // no lower recipient lacks the entry
   };
@@ -88,7 +94,11 @@ class Announcer {
   void handle_receipt(LogPosition position, IndexRange nodes);
   std::optional<NodeIndex> find_pending_node(const Entry& entry, NodeIndex first_node) const;
   void erase_handled_entries();
+  IndexSet list_pending_nodes(const Entry& entry) const;
   void resend_entries();
+  void schedule_batch();
+  void send_batch();
+  void handle_batch(const wire::AnnouncementBatch& batch, Bytes envelopes);
   void forward_envelope(const IndexSet& recipients, const Frame& envelope);
 
   Mesh& mesh_;
@@ -113,6 +123,9 @@ class Announcer {
   size_t unrequested_bytes_ = 0;
   Timer request_timer_{mesh_.get_scheduler()};
   Timer erase_timer_{mesh_.get_scheduler()};
+  // The heartbeats carry entries, or lack an urgent one that did not fit.
+  enum class BatchState : uint8_t { kNone, kComplete, kPartial } batch_state_ = BatchState::kNone;
+  Timer batch_timer_{mesh_.get_scheduler()};
 };
 
 }  // namespace banyan

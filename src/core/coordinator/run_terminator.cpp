@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "core/heartbeat/timing.hpp"
+#include "core/topology/rank_set.hpp"
 
 namespace banyan {
 namespace {
@@ -80,10 +81,14 @@ void RunTerminator::announce_deaths(JobRun& run) {
   const IndexSet ranks = std::exchange(run.unannounced_dead_ranks, {});
   if (ranks.empty()) return;
   const IndexSet finished_ranks = ranks & run.job.finished_ranks;
-  announce_to_run(tree_, run,
-                  make_frame(wire::RanksDiedT{.job_id = run.job.id,
-                                              .ranks = ranks.to_wire(),
-                                              .finished_ranks = finished_ranks.to_wire()}));
+  EncodedRankSet encoding = encode_rank_set(ranks, run.job.map, tree_.mesh.get_view().dead_nodes);
+  wire::RanksDiedT announcement;
+  announcement.job_id = run.job.id;
+  announcement.ranks = std::move(encoding.ranks);
+  announcement.finished_ranks = finished_ranks.to_wire();
+  announcement.lost_nodes = std::move(encoding.nodes);
+  announce_to_run(tree_, run, make_frame(announcement));
+  tree_.announcer.expedite_last_announcement();
   job_table_.add_dead_ranks(run.job.id, ranks, finished_ranks);
   run.death_timer.start(get_death_batch_interval(run.job), [this, &run] { announce_deaths(run); });
 }

@@ -38,6 +38,7 @@ class Voter {
                     "a node accepts only the heartbeats of the promised term");
     if (!context_.table->is_resident()) return;
     accepted_frame_ = frame;
+    accepted_frame_.payload = {};  // a successor takes the announcements from the log
     proposed_dead_nodes_ = heartbeat.proposed_dead_nodes;
   }
 

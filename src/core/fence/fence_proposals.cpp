@@ -46,8 +46,12 @@ FenceProposer::FenceProposer(ControlTree& tree, JobTable& job_table,
 
 bool FenceProposer::announce_decision(const IndexSet& nodes, const wire::FenceDecisionT& decision) {
   const auto durability = select_durability(nodes, decision);
-  if (durability) tree_.announcer.announce_frame(nodes, make_frame(decision), *durability);
-  return durability.has_value();
+  if (!durability) return false;
+  tree_.announcer.announce_frame(nodes, make_frame(decision), *durability);
+  if (static_cast<Status>(decision.status) == Status::kRanksLost) {
+    tree_.announcer.expedite_last_announcement();
+  }
+  return true;
 }
 
 std::optional<Durability> FenceProposer::select_durability(const IndexSet& nodes,

@@ -1,5 +1,7 @@
 #include "core/heartbeat/heartbeat_slicer.hpp"
 
+#include "wire/control_tree_generated.h"
+
 namespace banyan::membership {
 namespace {
 
@@ -18,28 +20,43 @@ size_t count_table_bytes(const SequenceTable::WireGroups* groups) {
   return byte_count;
 }
 
+bool has_large_table(const Frame& heartbeat_frame) {
+  if (get_encoded_size(heartbeat_frame) <= kMaxUnslicedTableBytes) return false;
+  const auto* message = get_header<wire::MembershipHeartbeat>(heartbeat_frame);
+  return message != nullptr && count_table_bytes(message->answers()) > kMaxUnslicedTableBytes;
+}
+
 }  // namespace
 
 HeartbeatSlicer::HeartbeatSlicer(const Context& context, Frame heartbeat_frame)
     : frame_(std::move(heartbeat_frame)) {
-  if (context.table->is_resident() || get_encoded_size(frame_) <= kMaxUnslicedTableBytes) return;
-  const auto* message = get_header<wire::MembershipHeartbeat>(frame_);
-  if (message == nullptr || count_table_bytes(message->answers()) <= kMaxUnslicedTableBytes) return;
-  auto heartbeat = Heartbeat::from_frame(frame_, {0, context.get_node_count()});
+  const auto batch_frame = decode_frame(frame_.payload);
+  const auto* batch = batch_frame ? get_header<wire::AnnouncementBatch>(*batch_frame) : nullptr;
+  const bool slices_answers = !context.table->is_resident() && has_large_table(frame_);
+  if (batch == nullptr && !slices_answers) return;
+  auto heartbeat = Heartbeat::from_frame(
+      frame_, {0, slices_answers ? context.get_node_count() : 0}, context.view);
   if (!heartbeat) return;
+  tree_ = context.get_heartbeat_tree(heartbeat->view.dead_nodes);
+  if (batch != nullptr) batch_nodes_ = decode_node_set(batch->nodes());
+  if (!slices_answers) return;
   heartbeat->deferrals = {};
-  Tree tree = context.get_heartbeat_tree(heartbeat->view.dead_nodes);
   SequenceTable answers = std::exchange(heartbeat->answers, {});
-  content_ = Content{std::move(tree), std::move(answers), std::move(*heartbeat)};
+  content_ = Content{std::move(answers), std::move(*heartbeat)};
 }
 
 Frame HeartbeatSlicer::get_frame(std::span<const NodeIndex> receivers) {
-  if (!content_) return frame_;
+  if (!tree_) return frame_;
   std::vector<IndexRange> subtrees;
-  for (const NodeIndex node : receivers) subtrees.push_back(content_->tree.get_subtree(node));
-  content_->heartbeat.answers =
-      content_->answers.select_nodes(IndexSet::from_ranges(std::move(subtrees)));
-  return content_->heartbeat.to_frame();
+  for (const NodeIndex node : receivers) subtrees.push_back(tree_->get_subtree(node));
+  const IndexSet nodes = IndexSet::from_ranges(std::move(subtrees));
+  Frame frame = frame_;
+  if (content_) {
+    content_->heartbeat.answers = content_->answers.select_nodes(nodes);
+    frame = content_->heartbeat.to_frame();
+  }
+  frame.payload = (nodes & batch_nodes_).empty() ? Bytes() : frame_.payload;
+  return frame;
 }
 
 }  // namespace banyan::membership

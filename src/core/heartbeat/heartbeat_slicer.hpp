@@ -3,6 +3,8 @@
 //
 // A small table is forwarded unchanged. So is that of a resident tree, because a successor
 // continues from any node's copy.
+//
+// The payload, an AnnouncementBatch, goes only to the subtrees that have one of its nodes.
 #pragma once
 
 #include "core/heartbeat/context.hpp"
@@ -21,13 +23,14 @@ class HeartbeatSlicer {
 
  private:
   struct Content {
-    Tree tree;
     SequenceTable answers;
     Heartbeat heartbeat;  // with the last slice of `answers`
   };
 
   Frame frame_;
-  std::optional<Content> content_;  // empty if frame_ is forwarded unchanged
+  std::optional<Tree> tree_;  // empty if frame_ is forwarded unchanged
+  std::optional<Content> content_;  // empty if its header is
+  IndexSet batch_nodes_;
 };
 
 }  // namespace banyan::membership

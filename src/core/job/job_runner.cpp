@@ -1,5 +1,7 @@
 #include "core/job/job_runner.hpp"
 
+#include "core/topology/rank_set.hpp"
+
 #include <fmt/format.h>
 
 #include <csignal>
@@ -214,7 +216,7 @@ void JobRunner::add_dead_ranks(Run& run, const wire::RanksDiedT& announcement) {
   // it may have missed earlier deaths along with the spec, which a new root has repeated.
   if (!run.has_started_ranks) return;
   // A new root announces all deaths again.
-  const IndexSet newly_dead_ranks = IndexSet::from_wire(announcement.ranks) - run.job.dead_ranks;
+  const IndexSet newly_dead_ranks = decode_rank_set(announcement.ranks, announcement.lost_nodes, run.job.map) - run.job.dead_ranks;
   if (newly_dead_ranks.empty()) return;
   job_table_.add_dead_ranks(run.job.id, newly_dead_ranks,
                             IndexSet::from_wire(announcement.finished_ranks));

@@ -10,7 +10,8 @@
 //      proposed dead. The next view declares it once that heartbeat is committed: at once, or in a
 //      resident tree when half of the live nodes have answered it (RootMembership).
 //   4. A committed heartbeat that shows a node's answer is that node's lease (LeaseTracker).
-//   5. Views also route the control tree around silent nodes (BypassPolicy).
+//   5. Heartbeats also carry the announcements of deaths, which so wait for no relay and no view.
+//      Views route the control tree around silent nodes (BypassPolicy).
 //   6. The nodes of a resident tree replace a silent root (core/failover/election.hpp).
 //   7. Such a tree adds and promotes nodes as it declares deaths: by a proposal and its commit.
 //
@@ -22,6 +23,7 @@
 
 #include "core/heartbeat/heartbeat.hpp"
 #include "core/membership/lease.hpp"
+#include "core/topology/announcement_batch.hpp"
 #include "core/topology/view.hpp"
 #include "wire/membership_generated.h"
 #include "wire/mesh_generated.h"
@@ -44,6 +46,8 @@ struct MembershipCallbacks {
   std::function<void()> on_outage_ended = [] {};
   // The nodes that the root reaches only through another one have changed.
   std::function<void(const membership::RelayMap&)> on_relays = [](const membership::RelayMap&) {};
+  // On a node, after the heartbeat's on_view: it has brought an AnnouncementBatch, possibly again.
+  std::function<void(const Frame&)> on_announcements = [](const Frame&) {};
   // The last callback: the process must end its ranks and exit. On a root, only in a resident tree.
   std::function<void(FencingReason)> on_fenced_out = [](FencingReason) {};
   // On a node. Each lease is longer than the previous one.
@@ -80,6 +84,8 @@ class Membership {
   // On a node: it has reported a rank's failure. Its answers tell the root that the control tree
   // must work (BypassPolicy), since the report itself may wait at a silent node.
   virtual void record_rank_failure() {}
+  // On the root: replaces what the heartbeats carry to each of batch.nodes until it has answered one.
+  virtual void set_announcements(const AnnouncementBatch& /*batch*/) {}
 };
 
 }  // namespace banyan

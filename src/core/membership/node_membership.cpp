@@ -194,6 +194,7 @@ void NodeMembership::follow_root(const Heartbeat& heartbeat, const Frame& frame)
   if (heartbeat.is_view_published() && adopt_view(heartbeat.view)) {
     callbacks_.on_view(context_.view);
   }
+  if (const auto batch = decode_frame(frame.payload)) callbacks_.on_announcements(*batch);
   if (relays_by_node_ != heartbeat.relays) callbacks_.on_relays(relays_by_node_ = heartbeat.relays);
   if (const auto lease = lease_tracker_.add_heartbeat(heartbeat, now)) {
     check_invariant(lease->expiry_time <= now + kLeaseDuration, "a lease starts in the past");

@@ -222,7 +222,16 @@ Frame RootMembership::make_heartbeat() {
   if (!context_.table->is_resident()) state_.committed_sequence = state_.sequence;
   if (urgent_heartbeat_count_ > 0) --urgent_heartbeat_count_;
   if (urgent_heartbeat_count_ > 0) schedule_update();
-  return state_.to_frame();
+  Frame heartbeat = state_.to_frame();
+  heartbeat.payload = encode_announcements();
+  return heartbeat;
+}
+
+Bytes RootMembership::encode_announcements() {
+  IndexSet& nodes = announcements_.nodes;
+  if (nodes.empty()) return {};
+  nodes = nodes - state_.answers.find_nodes_since(announcement_sequence_) - context_.view.dead_nodes;
+  return nodes.empty() ? Bytes() : encode_frame(announcements_.to_frame(context_.view.get_term()));
 }
 
 void RootMembership::send_extra_heartbeat() {

@@ -20,6 +20,10 @@ class RootMembership final : public Membership {
   // The root has created every view of its mesh.
   void install_view(const View& /*view*/) override {}
   void end_startup() override { is_starting_ = false; }
+  void set_announcements(const AnnouncementBatch& batch) override {
+ announcements_ = batch;
+ announcement_sequence_ = sent_sequence_ + 1;
+ }
   // While the scheduler says that it has suspended the nodes and none answers, no round passes.
   void set_nodes_suspended(bool is_suspended) { are_nodes_suspended_ = is_suspended; }
   // The main threads of `nodes` have answered a request that the root made at `request_time`.
@@ -62,6 +66,7 @@ class RootMembership final : public Membership {
   IndexSet get_recent_suspects() const;
   void send_extra_heartbeat();
   Frame make_heartbeat();
+  Bytes encode_announcements();
   void schedule_update();
   void end_outage();
   void run_update();
@@ -98,6 +103,8 @@ class RootMembership final : public Membership {
   membership::Sequence deferral_sequence_ = 0;       // and the newest confirmation
   membership::Sequence joins_request_sequence_ = 0;  // the first after request_joins
   membership::Sequence sent_sequence_ = 0;
+  AnnouncementBatch announcements_;
+  membership::Sequence announcement_sequence_ = 0;  // the first that carries them
   // Among the answers that have arrived since round_timer_ last ended a round or prolonged it.
   std::optional<membership::Sequence> newest_answered_sequence_;
   IndexSet crashed_nodes_;

@@ -13,6 +13,7 @@
 #include "core/base/scheduler.hpp"
 #include "core/topology/node_table.hpp"
 #include "core/topology/tree.hpp"
+#include "core/topology/announcement_batch.hpp"
 #include "core/topology/view.hpp"
 #include "wire/dispatcher.hpp"
 
@@ -71,6 +72,14 @@ class Mesh {
     rank_failure_handler_ = std::move(handler);
   }
 
+  // On the root: calls Membership::set_announcements, through `handler`.
+  void send_with_heartbeats(AnnouncementBatch batch) const { batch_sender_(std::move(batch)); }
+  void set_batch_sender(std::function<void(AnnouncementBatch)> handler) {
+    batch_sender_ = std::move(handler);
+  }
+  // On a node: handles the argument of MembershipCallbacks::on_announcements.
+  void deliver_batch(const Frame& batch) { dispatcher_.dispatch_frame({kRootNode}, batch); }
+
   Dispatcher<const Sender&>& get_dispatcher() { return dispatcher_; }
   Scheduler& get_scheduler() const { return scheduler_; }
   // The reference stays valid when a view adds nodes.
@@ -114,6 +123,7 @@ class Mesh {
   std::vector<ViewObserver> view_observers_;
   std::function<void()> fenced_out_handler_;
   std::function<void()> rank_failure_handler_ = [] {};
+  std::function<void(AnnouncementBatch)> batch_sender_ = [](const AnnouncementBatch&) {};
   std::optional<IndexSet> reconnected_peers_;
 };
 

@@ -78,6 +78,9 @@ Mesh& TreeProcess::join_mesh(const std::shared_ptr<const NodeTable>& table,
   callbacks.on_dial_request = [this](const wire::MeshDialRequestT& request) {
     main_loop_.schedule_task({}, [this, request] { mesh_->handle_dial_request(request); });
   };
+  callbacks.on_announcements = [this](const Frame& batch) {
+    main_loop_.schedule_task({}, [this, batch] { mesh_->deliver_batch(batch); });
+  };
   callbacks.on_outage_ended = [this] {
     main_loop_.schedule_task({}, [this] { mesh_->redial_stalled_links(); });
   };
@@ -93,6 +96,11 @@ Mesh& TreeProcess::join_mesh(const std::shared_ptr<const NodeTable>& table,
   mesh_->set_dial_request_sender([this](const wire::MeshDialRequestT& request) {
     monitor_loop_.schedule_task({}, [this, request] {
       if (membership_) membership_->send_dial_request(request);
+    });
+  });
+  mesh_->set_batch_sender([this](AnnouncementBatch batch) {
+    monitor_loop_.schedule_task({}, [this, batch = std::move(batch)] {
+      if (membership_) membership_->set_announcements(batch);
     });
   });
   mesh_->set_rank_failure_handler([this] {

@@ -83,6 +83,40 @@ TEST_P(ControlTreeTest, AnnouncementsArriveOnceInOrderAndAreTrimmed) {
   EXPECT_LE(root.records.get_records().size(), root.announcer.get_pending_count());
 }
 
+// Any node may get any earlier batch, at any time. Some announcements are too large for one.
+TEST_P(ControlTreeTest, BatchesKeepTheOrderOfAnnouncements) {
+  std::vector<Frame> batches;
+  root.mesh.set_batch_sender([&](const AnnouncementBatch& batch) {
+    EXPECT_LE(batch.envelopes.size(), 16 << 10);
+    batches.push_back(batch.to_frame(/*term=*/0));
+  });
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    nodes[node].announcer.get_dispatcher().add_handler<Value>(
+        [this, node](const Value& value) { received[node].push_back(value.rank); });
+  }
+  size_t batched_count = 0;
+  const IndexSet live_nodes = run_with_faults([&](uint32_t index) {
+    const IndexSet recipients = draw_nodes(8);
+    for (const NodeIndex node : recipients.to_vector()) expected[node].push_back(index);
+    const size_t size = random() % 10 == 0 ? 20'000 : random() % 2000;
+    root.announcer.announce_frame(recipients,
+                                  make_frame(Value{.rank = index}, make_random_bytes(size)),
+                                  index % 3 == 0 ? Durability::kDurable : Durability::kTransient);
+    if (random() % 3 == 0) root.announcer.expedite_last_announcement();
+    if (batches.empty()) return;
+    for (const NodeIndex node : draw_nodes(12).to_vector()) {
+      const size_t previous_count = received[node].size();
+      nodes[node].mesh.deliver_batch(random() % 2 == 0 ? batches.back()
+                                                       : batches[random() % batches.size()]);
+      batched_count += received[node].size() - previous_count;
+    }
+  });
+  for (const NodeIndex node : live_nodes.to_vector()) EXPECT_EQ(received[node], expected[node]);
+  EXPECT_GT(batched_count, 0);
+  const auto last_batch = unpack_header<wire::AnnouncementBatchT>(batches.back()).value();
+  EXPECT_TRUE(decode_node_set(last_batch.nodes).empty());
+}
+
 TEST_P(ControlTreeTest, ReportsArriveOnceInOrder) {
   const Lane lane = GetParam() % 2 == 0 ? Lane::kEvents : Lane::kOutput;
   root.reporter.get_dispatcher().add_handler<Value>([&](NodeIndex origin, const Value& value) {

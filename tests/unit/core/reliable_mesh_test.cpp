@@ -235,17 +235,18 @@ TEST(ReliableMeshTest, PauseAfterADeathResendsNothingIfTheDirectLinkIsReadLast) 
   EXPECT_EQ(cluster.meshes[0].get_resent_frame_count(), 0);
 }
 
-TEST(ReliableMeshTest, BypassesASlowLinkToARunningPeerAfterADeath) {
-  Cluster cluster(3);
-  cluster.network.get_conditions() = {.delay = 10ms, .jitter = {}};
-  for (const ProcessIndex source : {0U, cluster.root}) cluster.send_frames(source, 1);
+TEST(ReliableMeshTest, OpensNoLinkForAPausedPeerAfterADeath) {
+  Cluster cluster(16);
+  cluster.send_frames(0, 1);
   ASSERT_TRUE(cluster.deliver_within(1s));
+  const uint64_t link_count = cluster.sum_counter(&ProcessCounters::links_opened);
   for (auto& mesh : cluster.meshes) mesh.install_view(make_view(1, {2}));
-  cluster.network.get_conditions().delay = 10s;
+  cluster.network.get_process(1).pause();
   cluster.send_frames(0, 1, 5);
-  cluster.network.run_for(1ms);
-  cluster.network.get_conditions().delay = 10ms;
-  EXPECT_TRUE(cluster.deliver_within(800ms));
+  cluster.network.run_for(3s);
+  cluster.network.get_process(1).resume();
+  EXPECT_TRUE(cluster.deliver_within(100ms));
+  EXPECT_EQ(cluster.sum_counter(&ProcessCounters::links_opened), link_count);
 }
 
 TEST(ReliableMeshTest, ResendsOnlyLostFrames) {

@@ -163,11 +163,8 @@ LogPosition Announcer::announce_with_receipts(const IndexSet& recipients, const 
 void Announcer::expedite_last_announcement() {
   for (std::vector<Entry>* entries : {&held_entries_, &sent_entries_}) {
     if (entries->empty() || entries->back().position != last_position_) continue;
-    Entry& entry = entries->back();
-    entry.is_urgent = entry.needs_receipts = true;
-    if (entries == &held_entries_) return;
-    receipts_.request_receipts(entry.recipients);
-    schedule_batch();
+    entries->back().is_urgent = true;
+    if (entries == &sent_entries_) schedule_batch();
   }
 }
 
@@ -203,7 +200,10 @@ void Announcer::send_batch() {
   batch_state_ = urgent_nodes.empty()    ? BatchState::kNone
                  : omitted_nodes.empty() ? BatchState::kComplete
                                          : BatchState::kPartial;
+  // Each later batch would repeat these entries.
+  const bool needs_receipts = !omitted_nodes.empty() || envelopes.size() > kMaxBatchBytes / 8;
   mesh_.send_with_heartbeats({urgent_nodes, Bytes::move_from(std::move(envelopes))});
+  if (needs_receipts) request_receipts();
 }
 
 bool Announcer::have_nodes_handled(const IndexSet& nodes, LogPosition position) const {

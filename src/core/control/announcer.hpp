@@ -78,7 +78,7 @@ class Announcer {
     std::optional<Frame> envelope;  // none for hold_until_commit
     bool has_record = false;
     bool needs_receipts = false;
-    bool is_urgent = false;  // implies needs_receipts
+    bool is_urgent = false;
     BatchNumber required_batch = 0;
     NodeIndex first_pending_node = 0;  // no lower recipient lacks the entry
   };

@@ -89,7 +89,9 @@ void GroupCoordinator::announce_state(const wire::RemoteJobStateT& state) {
 }
 
 void GroupCoordinator::on_ranks_died(const Job& job, const IndexSet& /*newly_dead_ranks*/) {
-  if (watchers_.contains(job.id)) announce_state(make_state(job));
+  if (!watchers_.contains(job.id)) return;
+  announce_state(make_state(job));
+  tree_.announcer.expedite_last_announcement();
 }
 
 void GroupCoordinator::on_ranks_finished(const Job& job) {

@@ -17,8 +17,16 @@ class LeaseTracker {
       : self_(self), failure_timeout_(failure_timeout) {}
 
   bool has_lease() const { return start_time_.has_value(); }
-  // A lower bound for the last heartbeat, which may have waited for this node's pause to end.
-  TimePoint get_send_time() const { return send_time_; }
+  // Until when `heartbeat`, the last one added, keeps the node from exiting. A node that is frozen
+  // or can only receive must still end within kDeliveryDeadline of its last answer.
+  TimePoint get_exit_time(const Heartbeat& heartbeat) const {
+    const auto get_round_time = [&](Sequence sequence) {
+      return send_time_ - (get_round(heartbeat.sequence) - get_round(sequence)) * kHeartbeatInterval;
+    };
+    return std::min(get_round_time(heartbeat.committed_sequence) + kLeaseDuration,
+                    get_round_time(heartbeat.answers.find_sequence(self_).value_or(0)) +
+                        kDeliveryDeadline - kSuspicionTimeout);
+  }
 
   // For each new heartbeat of an elected root. Returns a lease if it is longer than the last one.
   std::optional<Lease> add_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
@@ -64,8 +72,9 @@ class LeaseTracker {
   NodeIndex self_;
   Duration failure_timeout_;
   Ballot ballot_ = 0;
-  std::optional<Round> round_;  // of the last heartbeat
-  TimePoint send_time_;
+  // Both are of the last heartbeat.
+  std::optional<Round> round_;
+  TimePoint send_time_;  // a lower bound, since it may have waited for this node's pause to end
   std::map<Sequence, TimePoint> receive_times_;
   std::map<Sequence, TimePoint> uncommitted_start_times_;
   std::optional<TimePoint> start_time_;  // of the longest lease

@@ -206,7 +206,7 @@ void NodeMembership::follow_root(const Heartbeat& heartbeat, const Frame& frame)
   const std::pair position(heartbeat.get_ballot(), heartbeat.committed_sequence);
   if (heartbeat.committed_sequence != 0 && position > committed_position_) {
     committed_position_ = position;
-    set_exit_time(lease_tracker_.get_send_time() + kLeaseDuration);
+    set_exit_time(lease_tracker_.get_exit_time(heartbeat));
   }
   std::erase_if(relays_, [&](const auto& entry) {
     return entry.second.get_heartbeat_time() < now - kFailureTimeout;

@@ -68,8 +68,8 @@ class NodeMembership final : public Membership {
   uint32_t root_wait_time_ms_ = 0;  // as in the last heartbeat
   Duration root_wait_time_{};
   TimePoint lease_expiry_time_;
-  // The node exits kLeaseDuration after the last heartbeat with a new commit, and not before its
-  // lease has expired.
+  // The node exits at LeaseTracker::get_exit_time of the last heartbeat with a new commit, and
+  // not before its lease has expired.
   std::pair<membership::Ballot, membership::Sequence> committed_position_;
   TimePoint exit_time_;
   Duration cpu_wait_deferral_{};

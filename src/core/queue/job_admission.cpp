@@ -175,7 +175,8 @@ void JobAdmission::admit_jobs(const QueuedJob* preferred_job) {
           return;
         }
       } else {
-        const IndexSet avoided_nodes = nodes_.get_avoided_nodes(job) - *nodes;
+        const IndexSet avoided_nodes =
+ context_.pool->get_live_nodes() - context_.pool->get_drained_nodes() - *nodes;
         spare_nodes = spare_nodes ? *spare_nodes & avoided_nodes : avoided_nodes;
         if (spare_nodes->empty()) return;
         passed_submissions.insert(job.entry.submission_id);

@@ -38,7 +38,8 @@ class SimulatedDaemon final : public DaemonProcess {
   }
 
   void enforce_lease(TimePoint expiry_time) {
-    context_.truth.lease_expiry_times[self_] = expiry_time;
+    lease_expiry_time_ = expiry_time;
+    context_.truth.lease_expiry_times[self_] = context_.get_time() + (expiry_time - process_.get_time());
     watchdog_timer_.start(expiry_time + kill_delay_ - process_.get_time(), [this, expiry_time] {
       if (process_.get_time() < expiry_time + kill_delay_) {
         enforce_lease(expiry_time);
@@ -73,7 +74,7 @@ class SimulatedDaemon final : public DaemonProcess {
              },
          .on_exit_deferred = [this](Duration delay) {
  kill_delay_ = delay;
- enforce_lease(context_.truth.lease_expiry_times.at(self_));
+ enforce_lease(lease_expiry_time_);
  },
          .start_root = [this](const NodeTable&,
                               const wire::CandidacyT& candidacy) { start_root(candidacy); }});
@@ -95,6 +96,7 @@ class SimulatedDaemon final : public DaemonProcess {
   RootStarter start_root_;
   DaemonLaunch launch_;
   Timer launch_lease_timer_{main_loop_};
+  TimePoint lease_expiry_time_;
   Duration kill_delay_{};
   Timer watchdog_timer_{context_.get_scheduler()};
   membership::LeaseGuard lease_{[this](TimePoint kill_time) { enforce_lease(kill_time); }};

@@ -113,8 +113,6 @@ TEST_P(ControlTreeTest, BatchesKeepTheOrderOfAnnouncements) {
   });
   for (const NodeIndex node : live_nodes.to_vector()) EXPECT_EQ(received[node], expected[node]);
   EXPECT_GT(batched_count, 0);
-  const auto last_batch = unpack_header<wire::AnnouncementBatchT>(batches.back()).value();
-  EXPECT_TRUE(decode_node_set(last_batch.nodes).empty());
 }
 
 TEST_P(ControlTreeTest, ReportsArriveOnceInOrder) {

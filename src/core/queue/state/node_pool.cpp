@@ -17,6 +17,16 @@ void erase_nodes(std::map<NodeIndex, Value>& entries, const IndexSet& nodes) {
   std::erase_if(entries, [&](const auto& entry) { return nodes.contains(entry.first); });
 }
 
+IndexSet take_highest_nodes(const IndexSet& nodes, uint32_t max_count) {
+  IndexSet highest_nodes;
+  for (auto range = nodes.get_ranges().rbegin(); range != nodes.get_ranges().rend() && max_count > 0; ++range) {
+    const uint32_t count = std::min(max_count, range->size());
+    highest_nodes.insert({range->end - count, range->end});
+    max_count -= count;
+  }
+  return highest_nodes;
+}
+
 }  // namespace
 
 NodePool::NodePool(ControlTree& tree, DecisionLog& decision_log, const RankLimits& rank_limits,
@@ -61,15 +71,12 @@ IndexSet NodePool::get_live_nodes() const {
 IndexSet NodePool::get_reserve_nodes() const {
   const IndexSet nodes =
       IndexSet({0, static_cast<uint32_t>(job_counts_.size())}) - tree_.mesh.get_view().dead_nodes;
-  uint32_t missing_count =
+  const uint32_t count =
       std::min(spare_node_count_, nodes.size() - std::min(nodes.size(), regular_node_count_));
-  IndexSet reserve_nodes;
-  for (auto range = nodes.get_ranges().rbegin(); missing_count > 0; ++range) {
-    const uint32_t count = std::min(missing_count, range->size());
-    reserve_nodes.insert({range->end - count, range->end});
-    missing_count -= count;
-  }
-  return reserve_nodes;
+  const IndexSet candidates = take_highest_nodes(nodes, spare_node_count_);
+  const IndexSet drained_nodes = take_highest_nodes(candidates & drained_nodes_, count);
+  return drained_nodes |
+         take_highest_nodes(candidates - drained_nodes_, count - drained_nodes.size());
 }
 
 IndexSet NodePool::find_job_nodes() const {

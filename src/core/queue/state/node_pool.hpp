@@ -39,7 +39,8 @@ class NodePool final : public SlotPool {
   void update_nodes(ResidentNodes nodes);
   // Without the reserve.
   IndexSet get_live_nodes() const override;
-  // The highest live nodes. So a death releases one, and a join takes no node out of use.
+  // Of the highest live nodes, the drained ones first. So a death releases one that takes jobs, and
+  // a join takes no node out of use.
   IndexSet get_reserve_nodes() const override;
   // Indexed by node; 0 outside of `nodes`.
   std::vector<uint32_t> get_slot_counts(const IndexSet& nodes, uint64_t resource_class) const;

@@ -175,7 +175,8 @@ void Announcer::schedule_batch() {
 // A node must get its entries without a gap, so one that lacks an entry which does not fit is no
 // recipient of the later ones.
 void Announcer::send_batch() {
-  const auto end = std::ranges::find_if(sent_entries_ | std::views::reverse, &Entry::is_urgent).base();
+  const auto end =
+      std::ranges::find_if(sent_entries_ | std::views::reverse, &Entry::is_urgent).base();
   IndexSet urgent_nodes;
   for (const Entry& entry : std::ranges::subrange(sent_entries_.begin(), end)) {
     if (entry.is_urgent) urgent_nodes |= list_pending_nodes(entry);
@@ -184,11 +185,12 @@ void Announcer::send_batch() {
   IndexSet omitted_nodes;
   std::vector<uint8_t> envelopes;
   for (const Entry& entry : std::ranges::subrange(sent_entries_.begin(), end)) {
-    const IndexSet nodes = (list_pending_nodes(entry) & urgent_nodes) - omitted_nodes ;
+    const IndexSet nodes = (list_pending_nodes(entry) & urgent_nodes) - omitted_nodes;
     if (nodes.empty()) continue;
-    const Frame envelope = omitted_nodes.empty()
-                               ? *entry.envelope
-                               : replace_recipients(*entry.envelope, entry.recipients - omitted_nodes);
+    const Frame envelope =
+        omitted_nodes.empty()
+            ? *entry.envelope
+            : replace_recipients(*entry.envelope, entry.recipients - omitted_nodes);
     const size_t offset = envelopes.size();
     if (offset + get_encoded_size(envelope) > kMaxBatchBytes) {
       omitted_nodes |= nodes;
@@ -300,7 +302,8 @@ void Announcer::erase_handled_entries() {
   const size_t erased_count = std::erase_if(
       sent_entries_, [](const Entry& entry) { return entry.first_pending_node == kRootNode; });
   if (erased_count == 0 || batch_state_ == BatchState::kNone) return;
-  if (batch_state_ == BatchState::kPartial || std::ranges::none_of(sent_entries_, &Entry::is_urgent)) {
+  if (batch_state_ == BatchState::kPartial ||
+      std::ranges::none_of(sent_entries_, &Entry::is_urgent)) {
     schedule_batch();
   }
 }

@@ -1,5 +1,7 @@
 #include "core/fence/fence_coordinator.hpp"
 
+#include "core/topology/rank_set.hpp"
+
 #include <fmt/format.h>
 
 #include "core/heartbeat/timing.hpp"
@@ -323,7 +325,11 @@ void FenceCoordinator::decide_fence(OpenFence& fence) {
   wire::FenceDecisionT decision;
   decision.id = encode_fence_id(id);
   decision.status = static_cast<uint8_t>(status);
-  decision.lost_ranks = lost_ranks.to_wire();
+  if (!lost_ranks.empty()) {
+    auto encoding = encode_rank_set(lost_ranks, fence.job.map, tree_.mesh.get_view().dead_nodes);
+    decision.lost_ranks = std::move(encoding.ranks);
+    decision.lost_nodes = std::move(encoding.nodes);
+  }
   decision.abandons_blocks = status == Status::kLimitExceeded && fence.faults.is_limit_exceeded;
   // A lost rank is missing from every later fence of the set too.
   if (!lost_ranks.empty()) decision.fence_count = std::max(1U, fence.faults.pending_fence_count);

@@ -1,5 +1,7 @@
 #include "core/fence/fence_participant.hpp"
 
+#include "core/topology/rank_set.hpp"
+
 #include "core/job/failure_policy.hpp"
 
 namespace banyan {
@@ -276,8 +278,9 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
   SetState* set = find_open_set(id);
   if (set == nullptr) return;
   JobState& state = jobs_.at(id.job_id);
-  const EntryQueue::Outcome outcome{static_cast<Status>(decision.status),
-                                    IndexSet::from_wire(decision.lost_ranks)};
+  const EntryQueue::Outcome outcome{
+      static_cast<Status>(decision.status),
+      decode_rank_set(decision.lost_ranks, decision.lost_nodes, state.job.map)};
   if (outcome.status == Status::kOk) {
     set->round->publish_blocks();
   } else {

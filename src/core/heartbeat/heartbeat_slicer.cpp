@@ -34,8 +34,8 @@ HeartbeatSlicer::HeartbeatSlicer(const Context& context, Frame heartbeat_frame)
   const auto* batch = batch_frame ? get_header<wire::AnnouncementBatch>(*batch_frame) : nullptr;
   const bool slices_answers = !context.table->is_resident() && has_large_table(frame_);
   if (batch == nullptr && !slices_answers) return;
-  auto heartbeat = Heartbeat::from_frame(
-      frame_, {0, slices_answers ? context.get_node_count() : 0}, context.view);
+  auto heartbeat = Heartbeat::from_frame(frame_, {0, slices_answers ? context.get_node_count() : 0},
+                                         context.view);
   if (!heartbeat) return;
   tree_ = context.get_heartbeat_tree(heartbeat->view.dead_nodes);
   if (batch != nullptr) batch_nodes_ = decode_node_set(batch->nodes());

@@ -28,7 +28,7 @@ class HeartbeatSlicer {
   };
 
   Frame frame_;
-  std::optional<Tree> tree_;  // empty if frame_ is forwarded unchanged
+  std::optional<Tree> tree_;        // empty if frame_ is forwarded unchanged
   std::optional<Content> content_;  // empty if its header is
   IndexSet batch_nodes_;
 };

@@ -216,7 +216,9 @@ void JobRunner::add_dead_ranks(Run& run, const wire::RanksDiedT& announcement) {
   // it may have missed earlier deaths along with the spec, which a new root has repeated.
   if (!run.has_started_ranks) return;
   // A new root announces all deaths again.
-  const IndexSet newly_dead_ranks = decode_rank_set(announcement.ranks, announcement.lost_nodes, run.job.map) - run.job.dead_ranks;
+  const IndexSet newly_dead_ranks =
+      decode_rank_set(announcement.ranks, announcement.lost_nodes, run.job.map) -
+      run.job.dead_ranks;
   if (newly_dead_ranks.empty()) return;
   job_table_.add_dead_ranks(run.job.id, newly_dead_ranks,
                             IndexSet::from_wire(announcement.finished_ranks));

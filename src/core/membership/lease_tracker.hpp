@@ -21,7 +21,8 @@ class LeaseTracker {
   // or can only receive must still end within kDeliveryDeadline of its last answer.
   TimePoint get_exit_time(const Heartbeat& heartbeat) const {
     const auto get_round_time = [&](Sequence sequence) {
-      return send_time_ - (get_round(heartbeat.sequence) - get_round(sequence)) * kHeartbeatInterval;
+      return send_time_ -
+             (get_round(heartbeat.sequence) - get_round(sequence)) * kHeartbeatInterval;
     };
     return std::min(get_round_time(heartbeat.committed_sequence) + kLeaseDuration,
                     get_round_time(heartbeat.answers.find_sequence(self_).value_or(0)) +
@@ -46,7 +47,8 @@ class LeaseTracker {
           answered->second - (2 * round_count + 3) * kHeartbeatInterval / 2;
     }
     const Round round = get_round(heartbeat.sequence);
-    send_time_ = round_ ? send_time_ + std::max<Round>(round - *round_, 0) * kHeartbeatInterval : now;
+    send_time_ =
+        round_ ? send_time_ + std::max<Round>(round - *round_, 0) * kHeartbeatInterval : now;
     if (answered != receive_times_.end()) send_time_ = std::max(send_time_, answered->second);
     send_time_ = std::min(send_time_, now);
     round_ = round;

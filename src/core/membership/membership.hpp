@@ -84,7 +84,8 @@ class Membership {
   // On a node: it has reported a rank's failure. Its answers tell the root that the control tree
   // must work (BypassPolicy), since the report itself may wait at a silent node.
   virtual void record_rank_failure() {}
-  // On the root: replaces what the heartbeats carry to each of batch.nodes until it has answered one.
+  // On the root: replaces what the heartbeats carry to each of batch.nodes until it has answered
+  // one.
   virtual void set_announcements(const AnnouncementBatch& /*batch*/) {}
 };
 

@@ -29,10 +29,11 @@ NodeMembership::NodeMembership(Scheduler& scheduler, Transport& transport,
       exit_timer_(
           scheduler, kFirstLeaseDuration, /*warning_lead_time=*/kRootTimeout,
           {.get_cpu_wait_time = [this] { return callbacks_.get_cpu_wait_time() + root_wait_time_; },
-           .on_deferred = [this](Duration deferral) {
-             cpu_wait_deferral_ = deferral;
-             report_exit_deferral();
-           },
+           .on_deferred =
+               [this](Duration deferral) {
+                 cpu_wait_deferral_ = deferral;
+                 report_exit_deferral();
+               },
            .on_expiring =
                [&scheduler, self] {
                  log_event(scheduler, "lease_expiring", IndexSet::from_indexes({self}),

@@ -230,7 +230,8 @@ Frame RootMembership::make_heartbeat() {
 Bytes RootMembership::encode_announcements() {
   IndexSet& nodes = announcements_.nodes;
   if (nodes.empty()) return {};
-  nodes = nodes - state_.answers.find_nodes_since(announcement_sequence_) - context_.view.dead_nodes;
+  nodes =
+      nodes - state_.answers.find_nodes_since(announcement_sequence_) - context_.view.dead_nodes;
   return nodes.empty() ? Bytes() : encode_frame(announcements_.to_frame(context_.view.get_term()));
 }
 

@@ -21,9 +21,9 @@ class RootMembership final : public Membership {
   void install_view(const View& /*view*/) override {}
   void end_startup() override { is_starting_ = false; }
   void set_announcements(const AnnouncementBatch& batch) override {
- announcements_ = batch;
- announcement_sequence_ = sent_sequence_ + 1;
- }
+    announcements_ = batch;
+    announcement_sequence_ = sent_sequence_ + 1;
+  }
   // While the scheduler says that it has suspended the nodes and none answers, no round passes.
   void set_nodes_suspended(bool is_suspended) { are_nodes_suspended_ = is_suspended; }
   // The main threads of `nodes` have answered a request that the root made at `request_time`.

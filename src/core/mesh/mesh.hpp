@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "core/base/scheduler.hpp"
+#include "core/topology/announcement_batch.hpp"
 #include "core/topology/node_table.hpp"
 #include "core/topology/tree.hpp"
-#include "core/topology/announcement_batch.hpp"
 #include "core/topology/view.hpp"
 #include "wire/dispatcher.hpp"
 

@@ -176,7 +176,7 @@ void JobAdmission::admit_jobs(const QueuedJob* preferred_job) {
         }
       } else {
         const IndexSet avoided_nodes =
- context_.pool->get_live_nodes() - context_.pool->get_drained_nodes() - *nodes;
+            context_.pool->get_live_nodes() - context_.pool->get_drained_nodes() - *nodes;
         spare_nodes = spare_nodes ? *spare_nodes & avoided_nodes : avoided_nodes;
         if (spare_nodes->empty()) return;
         passed_submissions.insert(job.entry.submission_id);

@@ -33,8 +33,9 @@ void QueueStatus::report_waiting_jobs(SubmissionId submission_id) {
 void QueueStatus::complete_status(wire::TreeStatusT& status) const {
   status.queue_store_failure = context_.recorder.describe_failure();
   if (context_.pool) {
-    status.drained_nodes =
-        (context_.pool->get_drained_nodes() & context_.pool->get_live_nodes()).to_wire();
+    status.drained_nodes = (context_.pool->get_drained_nodes() -
+                            context_.root->control_tree.mesh.get_view().dead_nodes)
+                               .to_wire();
     context_.pool->describe_slots(status);
   }
   for (const auto& job : status.jobs) {

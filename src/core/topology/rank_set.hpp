@@ -2,13 +2,13 @@
 // ranges, or 64 times as many if they are placed cyclically, and those nodes fit in 2 KB.
 #pragma once
 
-#include "core/topology/node_set.hpp"
 #include "core/topology/job_map.hpp"
+#include "core/topology/node_set.hpp"
 
 namespace banyan {
 
 struct EncodedRankSet {
-  std::vector<wire::IndexRange> ranks;     // besides those of `nodes`
+  std::vector<wire::IndexRange> ranks;    // besides those of `nodes`
   std::unique_ptr<wire::NodeSetT> nodes;  // may be null
 };
 
@@ -23,6 +23,7 @@ inline EncodedRankSet encode_rank_set(const IndexSet& ranks, const JobMap& map,
 
 inline IndexSet decode_rank_set(std::span<const wire::IndexRange> ranks,
                                 const std::unique_ptr<wire::NodeSetT>& nodes, const JobMap& map) {
+  if (!nodes) return IndexSet::from_wire(ranks);
   return IndexSet::from_wire(ranks) | map.get_ranks(decode_node_set(nodes));
 }
 

@@ -154,7 +154,8 @@ std::optional<Frame> RankSessionOutbox::take_events(flatbuffers::FlatBufferBuild
                    .backlog_changes = take_changes(backlog_changes_),
                    .update_count = ++taken_counts_.event_update_count};
   if (std::exchange(sent_epoch_, job.dead_ranks_epoch) != job.dead_ranks_epoch) {
-    state.dead_set = wire::rank::CreateDeadSetDirect(builder, sent_epoch_, &job.encoded_failed_ranks);
+    state.dead_set =
+        wire::rank::CreateDeadSetDirect(builder, sent_epoch_, &job.encoded_failed_ranks);
   }
   event_bytes_ = 0;
   return take_event_frame(builder, state);

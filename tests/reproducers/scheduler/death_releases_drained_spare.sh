@@ -5,7 +5,7 @@
 tree=(--tree "$WORK/a.tree")
 "$BANYAN" start "${tree[@]}" --spawn local --hosts a,b,c,d --spare-nodes 2 --ppn 1 || exit 2
 [ "$CONTROL" = 1 ] || "$BANYAN" nodes drain "${tree[@]}" c || exit 2
-"$BANYAN" status "${tree[@]}" | grep -e reserve -e drained
+[ "$CONTROL" = 1 ] || "$BANYAN" status "${tree[@]}" | grep drained || exit 1
 job_id=$("$BANYAN" run "${tree[@]}" --detach --output none -n 2 --retries 1 sh -c \
   '[ $BANYAN_RETRY_COUNT = 1 ] || { echo $BANYAN_DAEMON_PID >pid.$BANYAN_RANK; exec sleep 60; }') || exit 2
 wait_until test -s pid.1

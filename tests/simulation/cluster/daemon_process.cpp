@@ -39,7 +39,8 @@ class SimulatedDaemon final : public DaemonProcess {
 
   void enforce_lease(TimePoint expiry_time) {
     lease_expiry_time_ = expiry_time;
-    context_.truth.lease_expiry_times[self_] = context_.get_time() + (expiry_time - process_.get_time());
+    context_.truth.lease_expiry_times[self_] =
+        context_.get_time() + (expiry_time - process_.get_time());
     watchdog_timer_.start(expiry_time + kill_delay_ - process_.get_time(), [this, expiry_time] {
       if (process_.get_time() < expiry_time + kill_delay_) {
         enforce_lease(expiry_time);
@@ -65,19 +66,20 @@ class SimulatedDaemon final : public DaemonProcess {
     if (self != self_) report_violation("P1: the daemon of slot {} became node {}", self_, self);
     renew_launch_lease();
     launch_lease_timer_.cancel();
-    Mesh& mesh = join_mesh(
-        table,
-        {.on_lease =
-             [this](const membership::Lease& lease) {
-               lease_.renew_lease(lease);
-               main_loop_.unblock_thread();
-             },
-         .on_exit_deferred = [this](Duration delay) {
- kill_delay_ = delay;
- enforce_lease(lease_expiry_time_);
- },
-         .start_root = [this](const NodeTable&,
-                              const wire::CandidacyT& candidacy) { start_root(candidacy); }});
+    Mesh& mesh = join_mesh(table, {.on_lease =
+                                       [this](const membership::Lease& lease) {
+                                         lease_.renew_lease(lease);
+                                         main_loop_.unblock_thread();
+                                       },
+                                   .on_exit_deferred =
+                                       [this](Duration delay) {
+                                         kill_delay_ = delay;
+                                         enforce_lease(lease_expiry_time_);
+                                       },
+                                   .start_root =
+                                       [this](const NodeTable&, const wire::CandidacyT& candidacy) {
+                                         start_root(candidacy);
+                                       }});
     node_ = std::make_unique<Node>(
         mesh, Node::Ports{.create_segment = &test::create_heap_segment,
                           .backup_transport = &backup_transport_,

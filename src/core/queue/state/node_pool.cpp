@@ -19,7 +19,8 @@ void erase_nodes(std::map<NodeIndex, Value>& entries, const IndexSet& nodes) {
 
 IndexSet take_highest_nodes(const IndexSet& nodes, uint32_t max_count) {
   IndexSet highest_nodes;
-  for (auto range = nodes.get_ranges().rbegin(); range != nodes.get_ranges().rend() && max_count > 0; ++range) {
+  for (auto range = nodes.get_ranges().rbegin();
+       range != nodes.get_ranges().rend() && max_count > 0; ++range) {
     const uint32_t count = std::min(max_count, range->size());
     highest_nodes.insert({range->end - count, range->end});
     max_count -= count;

@@ -199,9 +199,8 @@ void Announcer::send_batch() {
     envelopes.resize(offset + get_encoded_size(envelope));
     encode_frame(envelope, &envelopes[offset]);
   }
-  batch_state_ = urgent_nodes.empty()    ? BatchState::kNone
-                 : omitted_nodes.empty() ? BatchState::kComplete
-                                         : BatchState::kPartial;
+  batch_state_ = omitted_nodes.empty() ? BatchState::kComplete : BatchState::kPartial;
+  if (urgent_nodes.empty()) batch_state_ = BatchState::kNone;
   // Each later batch would repeat these entries.
   const bool needs_receipts = !omitted_nodes.empty() || envelopes.size() > kMaxBatchBytes / 8;
   mesh_.send_with_heartbeats({urgent_nodes, Bytes::move_from(std::move(envelopes))});

@@ -1,5 +1,7 @@
 #include "spawn/agent.hpp"
 
+#include <unistd.h>
+
 #include <asio/signal_set.hpp>
 #include <csignal>
 #include <filesystem>
@@ -20,7 +22,7 @@ class Agent final : private LinkHandler {
  public:
   Agent(asio::io_context& context, const AgentOptions& options)
       : context_(context),
-        command_(make_daemon_command(std::filesystem::read_symlink("/proc/self/exe"))),
+        executable_path_(std::filesystem::read_symlink("/proc/self/exe")),
         signals_(context, SIGCHLD, SIGINT, SIGTERM),
         network_(context, context,
                  {.key = read_key_file(options.key_file),
@@ -46,6 +48,12 @@ class Agent final : private LinkHandler {
     });
   }
 
+  // The installation may have been replaced in place, or moved.
+  std::string find_executable() const {
+    if (::access(executable_path_.c_str(), F_OK) == 0) return executable_path_;
+    return std::filesystem::read_symlink("/proc/self/exe");
+  }
+
   void on_link_connected(LinkId /*link*/) override {}
 
   void on_frame(LinkId link, const Frame& frame) override {
@@ -54,7 +62,7 @@ class Agent final : private LinkHandler {
       send_reply(link, "the agent received a malformed request");
       return;
     }
-    starters_.try_emplace(link, context_, command_, *request->ticket,
+    starters_.try_emplace(link, context_, make_daemon_command(find_executable()), *request->ticket,
                           [this, link](const std::string& failure) { send_reply(link, failure); });
   }
 
@@ -71,7 +79,7 @@ class Agent final : private LinkHandler {
   }
 
   asio::io_context& context_;
-  std::vector<std::string> command_;
+  std::string executable_path_;  // at the start of the agent
   asio::signal_set signals_;
   net::Network network_;
   Transport& transport_;

@@ -31,6 +31,11 @@ void AgentSpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_fa
     const LinkId link = transport.open_link(endpoint, kAgentIncarnation);
     transport.send_frame(link, frame);
     requests_.emplace(link, on_failure);
+    if (!own_host_) return;
+    connect_timers_.try_emplace(link, scheduler_)
+        .first->second.start(kSpawnConnectTimeout, [this, link] {
+          on_link_closed(link, CloseReason::kUnreachable, "timed out");
+        });
   };
   resolver_->resolve_host(std::string(strip_user_name(ticket.host)), port_,
                           std::move(send_request));
@@ -54,6 +59,7 @@ void AgentSpawner::create_network(const wire::TreeOptionsT& options) {
 
 void AgentSpawner::finish_request(LinkId link, const std::string& failure) {
   network_->get_transport(net::Service::kLaunch).close_link(link);
+  connect_timers_.erase(link);
   const auto request = requests_.extract(link);
   if (!failure.empty()) request.mapped()(failure);
 }

@@ -25,6 +25,9 @@ constexpr const char* kNoTicketMessage =
     "stdin does not hold a ticket; `banyan daemon` is started by `banyan run`, and an ssh command "
     "must forward its stdin";
 
+// The daemons below a frozen parent have exited after this time.
+constexpr Duration kOrphanExitTimeout = kLaunchSilenceTimeout + std::chrono::seconds(1);
+
 // Does not wait for the end of the input, which a wrapper around ssh may keep open.
 void read_ticket_bytes(int descriptor, std::span<uint8_t> output) {
   while (!output.empty()) {
@@ -81,7 +84,7 @@ std::unique_ptr<Spawner> create_method_spawner(asio::io_context& context, Schedu
     case wire::SpawnMethod::Slurm:
       return std::make_unique<spawn::SlurmSpawner>(context, scheduler);
     case wire::SpawnMethod::Agent:
-      return std::make_unique<spawn::AgentSpawner>(context, std::move(own_host));
+      return std::make_unique<spawn::AgentSpawner>(context, scheduler, std::move(own_host));
     case wire::SpawnMethod::Fork:
       return std::make_unique<spawn::ForkSpawner>(context, std::move(starter_socket));
   }
@@ -144,6 +147,7 @@ Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_c
   net::NetworkOptions options = make_network_options(*ticket.options, ticket.key);
   options.incarnation = make_daemon_incarnation(ticket, options.incarnation);
   options.own_host_names = list_own_host_names(ticket);
+  if (ticket.is_repeated) options.port_timeout = kOrphanExitTimeout;
   network_ = create_network(main_context, monitor_context, options, std::move(sockets.services));
   spawner_ = create_spawner(main_context, *scheduler_, *ticket.options, ticket.host, {});
   daemon_launch_ = std::make_unique<DaemonLaunch>(

@@ -188,6 +188,7 @@ wire::SlurmStepT SlurmSpawner::select_hosts(const Step& step, const std::set<std
                                             bool is_listed) {
   wire::SlurmStepT part;
   part.ticket = std::make_unique<wire::TicketT>(*step.spec.ticket);
+  part.ticket->is_repeated = true;
   for (size_t index = 0; index < step.spec.slots.size(); ++index) {
     if (hosts.contains(step.spec.hosts[index]) != is_listed) continue;
     part.slots.push_back(step.spec.slots[index]);

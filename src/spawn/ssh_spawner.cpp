@@ -1,5 +1,7 @@
 #include "spawn/ssh_spawner.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 
@@ -77,7 +79,9 @@ std::vector<std::string> SshSpawner::make_ssh_command(const Spawn& spawn) const 
   // ssh uses an option's first value, so --ssh-command takes precedence over these.
   command.insert(command.end(), {"-oBatchMode=yes", "-T", "-x"});
   // A firewall that drops ssh between compute nodes must leave time for the fallback to the root.
-  if (own_host_) command.emplace_back("-oConnectTimeout=5");
+  if (own_host_) {
+    command.push_back(fmt::format("-oConnectTimeout={}", kSpawnConnectTimeout.count()));
+  }
   // Only this overrides -q, with which a dropped connection looks like a refused login.
   command.emplace_back("-v");
   command.insert(command.end(), {"--", ticket.host});

@@ -1,7 +1,9 @@
 #include "cli/nodes/add_nodes_command.hpp"
 
+#include <asio/ip/host_name.hpp>
 #include <csignal>
 #include <deque>
+#include <filesystem>
 
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/live_nodes_file.hpp"
@@ -14,6 +16,7 @@
 #include "core/join/host_index.hpp"
 #include "core/join/join_coordinator.hpp"
 #include "core/launch/host_name.hpp"
+#include "os/io/file_content.hpp"
 #include "os/process/resources.hpp"
 #include "spawn/bootstrap.hpp"
 #include "wire/status_generated.h"
@@ -45,6 +48,43 @@ IndexSet find_nodes_of_host(const wire::TreeDescriptionT& tree, const HostIndex&
   return index.find_nodes(list_host_names(set_host_aliases({host}, tree.launch_host)));
 }
 
+bool is_on_launch_host(const wire::TreeDescriptionT& tree) {
+  return is_same_host(asio::ip::host_name(), tree.launch_host);
+}
+
+// A tree with local spawns and any other host was started with --spawn local, so its host names are
+// labels.
+bool has_only_launch_host(const wire::TreeDescriptionT& tree) {
+  return std::ranges::all_of(tree.hosts, [&](const std::string& host) {
+    return is_loopback_host(host) || is_same_host(host, tree.launch_host);
+  });
+}
+
+// A loopback name in a tree means its launch host, but a spawn resolves it on this machine.
+std::string get_spawn_destination(const wire::TreeDescriptionT& tree, const std::string& host) {
+  if (!is_loopback_host(host) || is_on_launch_host(tree)) return host;
+  return host.substr(0, host.size() - strip_user_name(host).size()) + tree.launch_host;
+}
+
+bool is_own_executable(const std::string& path) try {
+  constexpr const char* kOwnPath = "/proc/self/exe";
+  return std::filesystem::equivalent(path, kOwnPath) ||
+         os::FilePartReader(path).compute_part_checksums() ==
+             os::FilePartReader(kOwnPath).compute_part_checksums();
+} catch (const std::system_error&) {
+  return false;
+}
+
+// This command has the tree's version. If daemon_path on one of the tree's hosts is another file,
+// the installation has moved since the tree started.
+std::string find_daemon_path(const wire::TreeDescriptionT& tree, const std::string& daemon_path) {
+  const bool is_on_tree_host =
+      is_on_launch_host(tree) ||
+      !HostIndex(tree.hosts).find_nodes(std::array{asio::ip::host_name()}).empty();
+  if (!is_on_tree_host || is_own_executable(daemon_path)) return daemon_path;
+  return std::filesystem::read_symlink("/proc/self/exe");
+}
+
 // A host that has just been restarted may still have a node that is not yet declared dead.
 IndexSet wait_for_dead_nodes(TreeClient& tree, const HostList& hosts, uint32_t nodes_per_host) {
   IndexSet dead_nodes = IndexSet::from_wire(tree.get_description().dead_nodes);
@@ -68,6 +108,10 @@ IndexSet wait_for_dead_nodes(TreeClient& tree, const HostList& hosts, uint32_t n
 std::vector<NewNode> list_new_nodes(TreeClient& tree, const wire::TreeOptionsT& options,
                                     const AddNodesRequest& request) {
   const bool is_local = options.spawn_method == wire::SpawnMethod::Local;
+  if (is_local && options.interface != "lo" && !is_on_launch_host(tree.get_description())) {
+    throw UsageError("the tree starts its daemons locally, so run this command on {}",
+                     tree.get_description().launch_host);
+  }
   if (request.local_node_count) {
     if (!is_local) throw UsageError("--local-nodes needs a tree that runs on one machine");
     const wire::TreeDescriptionT& description = tree.get_description();
@@ -82,8 +126,8 @@ std::vector<NewNode> list_new_nodes(TreeClient& tree, const wire::TreeOptionsT& 
   std::vector<std::string> complete_hosts;
   for (const Host& host : request.hosts) {
     const IndexSet host_nodes = find_nodes_of_host(description, host_index, host);
-    if (is_local && host_nodes.empty() && is_loopback_host(description.hosts.at(0))) {
-      throw UsageError("the tree listens only on this machine, so {} cannot join it", host.name);
+    if (is_local && host_nodes.empty() && has_only_launch_host(description)) {
+      throw UsageError("the tree runs only on this machine, so {} cannot join it", host.name);
     }
     // A new host gets the slots of the first one.
     const NodeIndex model_node = host_nodes.empty() ? 0 : host_nodes.get_ranges().back().end - 1;
@@ -210,6 +254,7 @@ int execute_add_nodes_command(const std::string& tree_path, const AddNodesReques
   spec.key = tree.get_tree_file().key;
   const std::vector<NewNode> nodes = list_new_nodes(tree, *spec.options, request);
   const wire::TreeDescriptionT& description = tree.get_description();
+  spec.options->daemon_path = find_daemon_path(description, spec.options->daemon_path);
   if (const auto reason =
           check_node_limits(description.hosts.size(),
                             IndexSet::from_wire(description.dead_nodes).size(), nodes.size())) {
@@ -222,7 +267,9 @@ int execute_add_nodes_command(const std::string& tree_path, const AddNodesReques
     const auto part = std::span(nodes).subspan(
         offset, std::min<size_t>(kMaxJoiningNodeCount, nodes.size() - offset));
     spec.hosts.clear();
-    for (const NewNode& node : part) spec.hosts.push_back(node.host);
+    for (const NewNode& node : part) {
+      spec.hosts.push_back(get_spawn_destination(description, node.host));
+    }
     const uint32_t max_count = request.local_node_count ? 0 : spec.options->nodes_per_host;
     have_all_joined &= attempts.emplace_back(tree_path, tree, spec, part, max_count).join_nodes();
   }

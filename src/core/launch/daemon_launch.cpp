@@ -109,7 +109,33 @@ void DaemonLaunch::on_tick() {
         fmt::format("the parent daemon has not responded for {} s", kLaunchSilenceTimeout.count()));
     return;
   }
+  if (state_ == State::kSpawning) check_stalled_spawns();
   if (state_ != State::kCallingBack) send_progress();
+}
+
+bool DaemonLaunch::has_remote_spawns() const {
+  const wire::SpawnMethod method = get_options().spawn_method;
+  return method == wire::SpawnMethod::Ssh || method == wire::SpawnMethod::Agent;
+}
+
+// No connect timeout covers a hang of this host's resolver or file system. If logins are slow
+// everywhere, the overdue timeout is long too, and the root does not get the whole launch.
+void DaemonLaunch::check_stalled_spawns() {
+  const bool is_stalled =
+      has_remote_spawns() && !has_started_other_host() && awaits_only_other_hosts();
+  stalled_tick_count_ = is_stalled ? stalled_tick_count_ + 1 : 0;
+  if (stalled_tick_count_ * kLaunchHeartbeatInterval <=
+      std::max<Duration>(kSpawnConnectTimeout, get_spawn_queue().get_overdue_timeout())) {
+    return;
+  }
+  get_ports().spawner.cancel_spawns();
+  return_slots(get_spawn_queue().abandon_slots(get_slots()));
+}
+
+void DaemonLaunch::return_slots(const IndexSet& slots) {
+  wire::LaunchProgressT progress;
+  progress.returned_slots = slots.to_wire();
+  on_progress(std::move(progress));
 }
 
 void DaemonLaunch::on_progress(wire::LaunchProgressT progress) {
@@ -135,22 +161,23 @@ void DaemonLaunch::on_progress(wire::LaunchProgressT progress) {
 }
 
 void DaemonLaunch::on_spawn_failed(SlotIndex slot, const std::string& cause) {
-  const wire::SpawnMethod method = get_options().spawn_method;
-  if (method != wire::SpawnMethod::Ssh && method != wire::SpawnMethod::Agent) {
+  if (!has_remote_spawns()) {
     SpawnTree::on_spawn_failed(slot, cause);
     return;
   }
   // The fault may be this host's, as in its resolver or firewall. And many sites allow ssh only
   // from the launch host. So the root tries the slot, and all others if no host can be reached.
-  get_spawn_queue().remove_spawn(slot);
-  IndexSet slots = IndexSet::from_indexes({slot});
+  // After a timeout it gets all slots of that host, each of which would take as long.
+  const bool has_timed_out =
+      get_ports().scheduler.get_time() - get_spawn_queue().get_start_time(slot) >=
+      kSpawnConnectTimeout;
+  IndexSet slots = get_spawn_queue().abandon_slots(has_timed_out ? find_host_slots(slot)
+                                                                 : IndexRange{slot, slot + 1});
   failed_hosts_.insert(get_host(slot));
   if (failed_hosts_.size() >= kMinFailedHostCount && !has_started_other_host()) {
-    slots |= get_spawn_queue().withdraw_slots();
+    slots |= get_spawn_queue().withdraw_slots(get_slots());
   }
-  wire::LaunchProgressT progress;
-  progress.returned_slots = slots.to_wire();
-  on_progress(std::move(progress));
+  return_slots(slots);
 }
 
 void DaemonLaunch::on_subtree_failed(SlotIndex slot, const std::string& cause) {

@@ -30,6 +30,9 @@ class DaemonLaunch final : public SpawnTree {
   void on_spawn_failed(SlotIndex slot, const std::string& cause) override;
   void on_subtree_failed(SlotIndex slot, const std::string& cause) override;
 
+  bool has_remote_spawns() const;
+  void check_stalled_spawns();
+  void return_slots(const IndexSet& slots);
   void send_callback();
   void handle_callback_reply(const Frame& frame);
   void handle_commit(const Frame& frame);
@@ -49,6 +52,7 @@ class DaemonLaunch final : public SpawnTree {
   LinkId parent_link_ = 0;
   State state_ = State::kCallingBack;
   uint32_t parent_silent_tick_count_ = 0;
+  uint32_t stalled_tick_count_ = 0;
   uint32_t reported_round_ = 0;
   wire::LaunchProgressT unreported_;
   TimePoint last_progress_time_;

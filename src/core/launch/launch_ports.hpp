@@ -17,6 +17,9 @@ namespace banyan {
 // commit, where it finds its incarnation in the table.
 using SlotIndex = uint32_t;
 
+// A compute node that cannot connect to a host within this time leaves that host to the root.
+inline constexpr std::chrono::seconds kSpawnConnectTimeout{5};
+
 class Spawner {
  public:
   using FailureHandler = std::function<void(const std::string& cause)>;

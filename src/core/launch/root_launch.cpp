@@ -145,6 +145,7 @@ void RootLaunch::respawn_slots(const wire::LaunchProgressT& progress) {
     if (progress.failures.empty()) {
       get_spawn_queue().add_direct_slots(IndexSet(range));
     } else {
+      mark_slots_repeated(range);
       get_spawn_queue().add_orphaned_slots(range);
     }
   }
@@ -160,7 +161,7 @@ void RootLaunch::on_tick() {
 void RootLaunch::commit_when_confirmed() {
   const bool was_confirming = std::exchange(is_confirming_, can_commit());
   if (!is_confirming_) return;
-  if (tolerates_failures() && !was_confirming) request_confirmations(get_requested_round() + 1);
+  if (needs_confirmations() && !was_confirming) request_confirmations(get_requested_round() + 1);
   if (get_confirmed_round() != get_requested_round()) return;
   callbacks_.on_daemons_ready ? report_ready_daemons() : commit_table();
 }
@@ -189,7 +190,7 @@ bool RootLaunch::can_commit() const {
       (!omission_timer_.is_pending() ||
        count_awaited_slots(entries_) + count_awaited_slots(failure_causes_) == first_retry_slot);
   if (entries_.size() < (can_omit_hosts ? 1 : get_node_count())) return false;
-  if (!tolerates_failures()) return true;
+  if (!needs_confirmations()) return true;
   // A daemon that has called back and fallen silent would not forward the table.
   for (const SlotIndex slot : get_unresponsive_slots().to_vector()) {
     if (entries_.contains(slot)) return false;

@@ -28,6 +28,8 @@ class RootLaunch final : public SpawnTree {
   void on_spawn_failed(SlotIndex slot, const std::string& cause) override;
   void on_subtree_failed(SlotIndex slot, const std::string& cause) override;
   uint32_t get_node_count() const { return slot_count_ - get_options().spare_node_count; }
+  // Whether the tree outlives the loss of a node, which must then not cost that node's subtree.
+  bool needs_confirmations() const { return tolerates_failures() || get_options().is_resident; }
   void record_failure(SlotIndex slot, const std::string& cause);
   void fail_when_spawns_end();
   std::string describe_unreached_hosts() const;

@@ -116,8 +116,11 @@ uint32_t SpawnPlanner::take_prefix(IndexRange slots) {
   return end;
 }
 
-IndexSet SpawnPlanner::take_all_slots() {
-  return std::exchange(free_slots_, {}) | std::exchange(direct_slots_, {});
+IndexSet SpawnPlanner::take_slots(IndexRange slots) {
+  IndexSet taken_slots = (free_slots_ | direct_slots_) & IndexSet(slots);
+  free_slots_ = free_slots_ - taken_slots;
+  direct_slots_ = direct_slots_ - taken_slots;
+  return taken_slots;
 }
 
 }  // namespace banyan

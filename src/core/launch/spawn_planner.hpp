@@ -36,7 +36,8 @@ class SpawnPlanner {
   IndexRange take_subtree(SpawnCosts costs);
   // Removes the longest prefix of `slots` that is still free, and returns its end.
   uint32_t take_prefix(IndexRange slots);
-  IndexSet take_all_slots();
+  // Removes and returns those of `slots` that the planner has.
+  IndexSet take_slots(IndexRange slots);
 
  private:
   uint32_t align_to_host(uint32_t slot, IndexRange run) const;

@@ -86,6 +86,17 @@ void SpawnQueue::remove_spawn(SlotIndex slot) {
   schedule_update();
 }
 
+IndexSet SpawnQueue::abandon_slots(IndexRange slots) {
+  const IndexSet started_slots = get_slots_awaiting_callback() & IndexSet(slots);
+  for (const SlotIndex slot : started_slots.to_vector()) remove_spawn(slot);
+  std::erase_if(delayed_spawns_, [&](const Spawn& spawn) {
+    const bool is_abandoned = slots.contains(spawn.subtree.first);
+    if (is_abandoned) planner_.add_slots(spawn.subtree);
+    return is_abandoned;
+  });
+  return started_slots | withdraw_slots(slots);
+}
+
 void SpawnQueue::set_callbacks_deferred(bool are_deferred) {
   are_callbacks_deferred_ = are_deferred;
   schedule_update();

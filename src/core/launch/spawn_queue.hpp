@@ -32,8 +32,10 @@ class SpawnQueue {
   std::optional<IndexRange> accept_callback(SlotIndex slot);
   // Removes the started spawn of `slot`. The slots reserved for it go back to the planner.
   void remove_spawn(SlotIndex slot);
-  // Removes and returns the slots that no spawn reserves.
-  IndexSet withdraw_slots() { return planner_.take_all_slots(); }
+  // Removes and returns those of `slots` that no spawn reserves.
+  IndexSet withdraw_slots(IndexRange slots) { return planner_.take_slots(slots); }
+  // As withdraw_slots, but first removes the spawns of `slots`, and returns their slots too.
+  IndexSet abandon_slots(IndexRange slots);
   // While the caller defers callbacks, no child is overdue.
   void set_callbacks_deferred(bool are_deferred);
   // Begins no further spawn. Those in flight continue.
@@ -45,6 +47,11 @@ class SpawnQueue {
   IndexSet get_slots_awaiting_callback() const;
   void record_callback_latency(Duration latency);
   Duration get_mean_callback_latency() const;
+  Duration get_overdue_timeout() const;
+  // Requires is_awaiting_callback(slot).
+  TimePoint get_start_time(SlotIndex slot) const {
+    return started_spawns_.at(slot).child_start_time;
+  }
 
  private:
   struct Spawn {
@@ -61,7 +68,6 @@ class SpawnQueue {
   void release_reservation(Spawn& spawn);
   // Of its reservation, or of its held slots.
   TimePoint get_release_time(const Spawn& spawn) const;
-  Duration get_overdue_timeout() const;
 
   Scheduler& scheduler_;
   uint32_t concurrency_;

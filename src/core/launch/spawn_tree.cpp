@@ -28,6 +28,7 @@ SpawnTree::SpawnTree(const LaunchPorts& ports, const NodeEntry& self, const wire
   child_ticket_.parent_endpoint = std::make_unique<Endpoint>(self.endpoint);
   child_ticket_.parent_incarnation = self.incarnation;
   child_ticket_.is_parent_root = ticket.host.empty();
+  if (ticket.is_repeated) mark_slots_repeated({0, kNodeIndexLimit});
   ports_.transport.set_handler(this);
   schedule_tick();
 }
@@ -85,7 +86,7 @@ void SpawnTree::queue_hosts(SlotIndex first_slot, std::vector<std::string> hosts
                             Duration callback_latency) {
   first_slot_ = first_slot;
   hosts_ = std::move(hosts);
-  const IndexRange slots{first_slot, first_slot + static_cast<uint32_t>(hosts_.size())};
+  const IndexRange slots = get_slots();
   // Any other parent would take a name such as localhost for its own host.
   IndexSet launch_host_slots;
   for (SlotIndex slot = slots.first; slot < slots.end; ++slot) {
@@ -166,6 +167,13 @@ bool SpawnTree::has_started_other_host() const {
   });
 }
 
+bool SpawnTree::awaits_only_other_hosts() const {
+  const std::vector<SlotIndex> slots = spawn_queue_->get_slots_awaiting_callback().to_vector();
+  return !slots.empty() && std::ranges::none_of(slots, [this](SlotIndex slot) {
+    return get_host(slot) == own_host_;
+  });
+}
+
 IndexSet SpawnTree::get_unresponsive_slots() const {
   IndexSet slots = spawn_queue_->get_slots_awaiting_callback();
   for (const auto& [link, child] : children_) {
@@ -206,6 +214,7 @@ void SpawnTree::start_child(IndexRange subtree) {
   const SlotIndex slot = subtree.first;
   // If this process starts over, it may accept this daemon for the same slot with a larger subtree.
   child_ticket_.is_leaf = subtree.size() == 1 && !deferred_events_;
+  child_ticket_.is_repeated = !(repeated_slots_ & IndexSet(subtree)).empty();
   child_ticket_.slot = slot;
   child_ticket_.host = get_host(slot);
   child_ticket_.expected_assignment.reset();

@@ -19,9 +19,9 @@
 //
 // With spare nodes a failure concerns only its slot. It travels in a LaunchProgress, the rest of
 // the failed daemon's subtree is returned to the root, and the root puts a spare in its position.
-// The root then commits only after every daemon has answered a ConfirmationRequest, because one
-// that froze after its callback would not forward the table. If the spares suffice, it evicts a
-// silent daemon early.
+// If the spares suffice, the root evicts a silent daemon early. In such a tree, and in a resident
+// one, it commits only after every daemon has answered a ConfirmationRequest, because one that
+// froze after its callback would not forward the table.
 #pragma once
 
 #include <map>
@@ -66,6 +66,8 @@ class SpawnTree : protected LinkHandler {
   void commit_subtree(const Frame& commit);
   void request_confirmations(uint32_t round);
   void evict_daemons(const IndexSet& slots);
+  // Earlier daemons of `slots` may still run.
+  void mark_slots_repeated(IndexRange slots) { repeated_slots_.insert(slots); }
   void abort_subtree();
   void fail_subtree(SlotIndex slot, const std::string& cause);
 
@@ -74,6 +76,11 @@ class SpawnTree : protected LinkHandler {
   }
   bool is_subtree_complete() const;
   bool has_started_other_host() const;
+  bool awaits_only_other_hosts() const;
+  IndexRange get_slots() const {
+    return {first_slot_, first_slot_ + static_cast<uint32_t>(hosts_.size())};
+  }
+  IndexRange find_host_slots(SlotIndex slot) const;
   uint32_t get_requested_round() const { return requested_round_; }
   uint32_t get_confirmed_round() const;
   IndexSet get_unresponsive_slots() const;
@@ -105,7 +112,6 @@ class SpawnTree : protected LinkHandler {
 
   bool is_preparing() const { return spawn_queue_ != nullptr; }
   std::unique_ptr<SpawnQueue> create_spawn_queue();
-  IndexRange find_host_slots(SlotIndex slot) const;
   void queue_hosts(SlotIndex first_slot, std::vector<std::string> hosts, Duration callback_latency);
   wire::AssignmentT make_assignment(IndexRange subtree) const;
   void handle_spawn_failure(SlotIndex slot, const std::string& cause);
@@ -127,6 +133,7 @@ class SpawnTree : protected LinkHandler {
   std::vector<std::string> hosts_;
   std::unique_ptr<SpawnQueue> spawn_queue_;
   std::map<LinkId, Child> children_;
+  IndexSet repeated_slots_;
   uint32_t requested_round_ = 0;
   std::optional<DeferredEvents> deferred_events_;  // while the subtree is only expected
   Timer timer_;

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include <asio/ip/v6_only.hpp>
+#include <thread>
 
 namespace banyan::net {
 namespace {
@@ -14,6 +15,7 @@ using asio::ip::tcp;
 // Accepted per event, so that a flood does not delay heartbeats.
 constexpr int kAcceptBatchSize = 16;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(20);
+constexpr Duration kBindRetryDelay = std::chrono::milliseconds(50);
 // The kernel holds a connection this long, or until its first bytes arrive.
 constexpr int kDeferAcceptSeconds = 5;
 
@@ -33,16 +35,22 @@ Listener::Listener(asio::io_context& context, uint64_t incarnation, SocketHandle
       scheduler_(context) {}
 
 uint16_t Listener::bind_port(const std::vector<Address>& addresses, uint16_t first_port,
-                             uint16_t last_port) {
+                             uint16_t last_port, Duration timeout) {
   last_port = std::max(first_port, last_port);
   const uint32_t port_count = last_port - first_port + 1;
   asio::error_code error;
-  for (uint32_t index = 0; index < port_count; ++index) {
-    // Incarnations are random, so processes that share a range start at different ports.
-    const uint64_t port = first_port + (incarnation_ % port_count + index) % port_count;
-    error = open_acceptors(addresses, static_cast<uint16_t>(port));
-    if (!error) return acceptors_.front().local_endpoint().port();
-    if (error != asio::error::address_in_use && error != asio::error::access_denied) break;
+  const TimePoint deadline = scheduler_.get_time() + timeout;
+  while (true) {
+    for (uint32_t index = 0; index < port_count; ++index) {
+      // Incarnations are random, so processes that share a range start at different ports.
+      const uint64_t port = first_port + (incarnation_ % port_count + index) % port_count;
+      error = open_acceptors(addresses, static_cast<uint16_t>(port));
+      if (!error) return acceptors_.front().local_endpoint().port();
+      if (error != asio::error::address_in_use && error != asio::error::access_denied) break;
+    }
+    if (error != asio::error::address_in_use || scheduler_.get_time() >= deadline) break;
+    acceptors_.clear();
+    std::this_thread::sleep_for(kBindRetryDelay);
   }
   throw std::runtime_error(
       port_count == 1 ? fmt::format("cannot listen on port {}: {}", first_port, error.message())

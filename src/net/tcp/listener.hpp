@@ -28,9 +28,9 @@ class Listener : public std::enable_shared_from_this<Listener> {
   Listener(asio::io_context& context, uint64_t incarnation, SocketHandler handler);
 
   // Listens on one port of the inclusive range, on all of `addresses`, and returns that port.
-  // Throws std::runtime_error if none is free.
-  uint16_t bind_port(const std::vector<Address>& addresses, uint16_t first_port,
-                     uint16_t last_port);
+  // Throws std::runtime_error if none becomes free within `timeout`.
+  uint16_t bind_port(const std::vector<Address>& addresses, uint16_t first_port, uint16_t last_port,
+                     Duration timeout);
   // After bind_port. Applies to the connections that arrive from now on.
   void set_receive_buffer(int size_bytes);
   void start_accepting();

@@ -159,8 +159,9 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
     std::erase(addresses, named_interface->address);
     addresses.insert(addresses.begin(), named_interface->address);
   }
-  const uint16_t port = state_->listener->bind_port(get_bind_addresses(addresses, options),
-                                                    options.first_port, options.last_port);
+  const uint16_t port =
+      state_->listener->bind_port(get_bind_addresses(addresses, options), options.first_port,
+                                  options.last_port, options.port_timeout);
   if (options.receives_bursts) {
     state_->listener->set_receive_buffer(kBurstBufferBytes);
     state_->get_tcp_transport(Service::kMesh).delay_acknowledgements();

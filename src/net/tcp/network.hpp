@@ -18,6 +18,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/scheduler.hpp"
 #include "core/base/transport.hpp"
 #include "os/io/file_descriptor.hpp"
 #include "os/watchdog/exit_message.hpp"
@@ -41,6 +42,8 @@ struct NetworkOptions {
   // Inclusive. 0: a port that the kernel chooses.
   uint16_t first_port = 0;
   uint16_t last_port = 0;
+  // The constructor blocks for up to this long while every port of the range is in use.
+  Duration port_timeout{};
   // Many kMesh links each deliver a burst of about 1 MiB, on request. They get a receive window of
   // that size from the start, and half of the acknowledgements (journal/fence-backup.md).
   bool receives_bursts = false;

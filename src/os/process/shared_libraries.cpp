@@ -10,6 +10,30 @@
 #include "os/process/process.hpp"
 
 namespace banyan::os {
+namespace {
+
+// Returns the rest of `line` after `marker`, or an empty string.
+std::string get_text_after(const std::string& line, std::string_view marker) {
+  const size_t offset = line.find(marker);
+  return offset == std::string::npos ? "" : line.substr(offset + marker.size());
+}
+
+// ldd prints no line for a name whose search ends at a file that is loaded already. last_paths has
+// the last file that each search has tried.
+void add_aliases(const std::map<std::string, std::string>& last_paths, SharedLibraries& libraries) {
+  for (const auto& [name, last_path] : last_paths) {
+    if (libraries.paths.contains(name)) continue;
+    const auto is_same_file = [&path = last_path](const auto& library) {
+      std::error_code error;
+      return !is_path_linked(library.first) &&
+             std::filesystem::equivalent(library.second, path, error);
+    };
+    const auto library = std::ranges::find_if(libraries.paths, is_same_file);
+    if (library != libraries.paths.end()) libraries.paths.emplace(name, library->second);
+  }
+}
+
+}  // namespace
 
 SharedLibraries find_shared_libraries(const std::string& executable,
                                       const std::string& working_directory,
@@ -32,7 +56,14 @@ SharedLibraries find_shared_libraries(const std::string& executable,
   // A library's line is "\tNAME => PATH (0xADDRESS)", without " => PATH" if PATH is NAME. The vDSO
   // has no file. The lines of LD_DEBUG begin with a process id.
   constexpr std::string_view kSeparator = " => ";
+  std::map<std::string, std::string> last_paths;
+  std::string searched_name;
   for (std::string line; std::getline(lines, line);) {
+    if (const std::string text = get_text_after(line, "\tfind library="); !text.empty()) {
+      searched_name = text.substr(0, text.rfind(" ["));
+    } else if (const std::string path = get_text_after(line, "  trying file="); !path.empty()) {
+      last_paths[searched_name] = directory / path;
+    }
     if (line.find("(RPATH from file ") != std::string::npos) libraries.uses_rpath = true;
     const size_t path_end = line.rfind(" (0x");
     if (!line.starts_with('\t') || path_end == std::string::npos) continue;
@@ -41,6 +72,7 @@ SharedLibraries find_shared_libraries(const std::string& executable,
     const auto path = directory / line.substr(path_offset, path_end - path_offset);
     if (std::filesystem::exists(path)) libraries.paths[line.substr(1, name_end - 1)] = path;
   }
+  add_aliases(last_paths, libraries);
   return libraries;
 }
 

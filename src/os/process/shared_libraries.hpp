@@ -7,9 +7,10 @@
 namespace banyan::os {
 
 struct SharedLibraries {
-  std::map<std::string, std::string> paths;  // by the name that the loader searches for
-  bool uses_rpath = false;                   // it has searched a DT_RPATH
-  bool has_ldd_failed = false;               // as it does for a script or a static executable
+  // By the name that the loader searches for. The names of one file have the same path.
+  std::map<std::string, std::string> paths;
+  bool uses_rpath = false;      // the loader has searched a DT_RPATH
+  bool has_ldd_failed = false;  // as it does for a script or a static executable
 };
 
 // library_path is the LD_LIBRARY_PATH. A missing working_directory counts as "/". Omits libraries

@@ -1,5 +1,7 @@
 """`banyan agent` and `--spawn agent`, inside private network namespaces."""
 
+import shutil
+
 import psutil
 import pytest
 from harness import BANYAN, wait_until
@@ -19,8 +21,8 @@ def start_agent(banyan, network, tmp_path):
     key_file = write_key_file(tmp_path / "agent.key")
     agents = []
 
-    def start_in_namespace(namespace, *options):
-        command = [BANYAN, "agent", "--port", PORT, "--key-file", key_file, *options]
+    def start_in_namespace(namespace, *options, executable=BANYAN):
+        command = [executable, "agent", "--port", PORT, "--key-file", key_file, *options]
         agents.append(banyan.start_command(*command, prefix=namespace.prefix))
         wait_until(lambda: f":{PORT}" in namespace.run_script("ss -ltn"), "the agent listens")
         return agents[-1]
@@ -53,6 +55,15 @@ def test_each_agent_hosts_many_nodes_and_reaps_them(network, start_agent, start_
     assert job.wait_for_exit().assert_success().get_sorted_lines() == expected_lines
     processes = [psutil.Process(agent.process.pid) for agent in agents]
     wait_until(lambda: not any(process.children() for process in processes), "agents reap")
+
+
+def test_agent_survives_a_move_of_its_executable(network, start_agent, start_job, tmp_path):
+    executable = tmp_path / "first/bin/banyan"
+    executable.parent.mkdir(parents=True)
+    shutil.copy(BANYAN, executable)
+    start_agent(network.launch_host, executable=executable)
+    (tmp_path / "first").rename(tmp_path / "second")
+    assert start_job("127.0.0.1", "echo", "ran").wait_for_exit().assert_success().stdout == "ran\n"
 
 
 def test_wrong_key_is_refused_and_the_agent_keeps_serving(network, start_agent, start_job):

@@ -416,6 +416,59 @@ TEST(Launch, SshFallsBackToTheRoot) {
   }
 }
 
+TEST(Launch, RootStartsTheHostsOfParentsWhoseSpawnsHang) {
+  Cluster cluster(300);
+  cluster.use_ssh();
+  cluster.hosts.choose_behavior = [&](ProcessIndex parent, const wire::TicketT&) {
+    return parent == kRootProcess ? SpawnBehavior{50ms} : kHungSpawn;
+  };
+  cluster.launch_and_run_for(6s);
+  cluster.expect_committed();
+}
+
+TEST(Launch, UniformlySlowLoginsAreNotRepeated) {
+  Cluster cluster(300);
+  cluster.use_ssh();
+  cluster.default_behavior.latency = 8s;
+  size_t spawn_count = 0;
+  cluster.hosts.choose_behavior = [&](ProcessIndex, const wire::TicketT&) {
+    ++spawn_count;
+    return cluster.default_behavior;
+  };
+  cluster.launch_and_run_for(30s);
+  cluster.expect_committed();
+  EXPECT_EQ(spawn_count, 300U);
+}
+
+TEST(Launch, ConnectTimeoutReturnsAllSlotsOfItsHost) {
+  constexpr uint32_t kNodesPerHost = 8;
+  Cluster cluster(100 * kNodesPerHost);
+  cluster.use_ssh();
+  cluster.spec.options->nodes_per_host = kNodesPerHost;
+  for (SlotIndex slot = 0; slot < cluster.spec.hosts.size(); ++slot) {
+    cluster.spec.hosts[slot] = fmt::format("h{}", slot / kNodesPerHost);
+  }
+  // Only the root reaches every third host.
+  cluster.hosts.choose_behavior = [&](ProcessIndex parent, const wire::TicketT& ticket) {
+    const uint32_t host = ticket.slot / kNodesPerHost;
+    const bool is_dropped = host % 3 == 0 && parent != kRootProcess &&
+                            cluster.processes.at(parent).slot / kNodesPerHost != host;
+    return is_dropped ? SpawnBehavior{kSpawnConnectTimeout, 0, "timed out"} : SpawnBehavior{50ms};
+  };
+  cluster.launch_and_run_for(8s);
+  cluster.expect_committed();
+}
+
+TEST(Launch, ResidentTreeDoesNotCommitWithAFrozenDaemon) {
+  Cluster cluster(15);
+  cluster.spec.options->is_resident = true;
+  cluster.behaviors[0].latency = 600ms;
+  cluster.launch_and_run_for(700ms);
+  cluster.get_daemon(7).lose_machine();
+  cluster.network.run_for(30s);
+  cluster.expect_failed(HasSubstr("host n7: the daemon has not responded"));
+}
+
 TEST(Launch, TimeoutNamesOnlyTheHungHosts) {
   Cluster cluster(63);
   cluster.spec.launch_timeout_ms = 2000;

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "core/job/output_stream.hpp"
+#include "os/io/file_permissions.hpp"
 #include "os/io/protected_files.hpp"
 #include "os/io/system_error.hpp"
 
@@ -17,16 +18,17 @@ constexpr int kAppendFlags = O_WRONLY | O_APPEND | O_CLOEXEC;
 // The kernel must apply file_mode_mask itself, because a directory's default ACL takes precedence
 // over it. Only a thread that has unshared its umask can change it without affecting the others.
 // Where a container forbids that, the daemon's umask applies as well.
-int open_with_umask(const std::string& path, int flags, int file_mode_mask) {
-  if (file_mode_mask < 0) return ::open(path.c_str(), flags, DEFFILEMODE);
-  if (::unshare(CLONE_FS) != 0) return ::open(path.c_str(), flags, DEFFILEMODE & ~file_mode_mask);
+int open_with_umask(const std::string& path, int flags, mode_t mode, int file_mode_mask) {
+  if (file_mode_mask < 0) return ::open(path.c_str(), flags, mode);
+  if (::unshare(CLONE_FS) != 0) return ::open(path.c_str(), flags, mode & ~file_mode_mask);
   const mode_t previous_mask = ::umask(file_mode_mask);
-  const int descriptor = ::open(path.c_str(), flags, DEFFILEMODE);
+  const int descriptor = ::open(path.c_str(), flags, mode);
   ::umask(previous_mask);
   return descriptor;
 }
 
-bool is_own_regular_file(const std::string& path, struct stat& status) {
+bool is_own_regular_file(const std::string& path) {
+  struct stat status {};
   return ::lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
          status.st_uid == ::geteuid();
 }
@@ -45,9 +47,9 @@ bool is_replaced(const OutputFile& file, int descriptor) {
 
 bool OutputFile::open_file(OldContent old_content, const std::atomic<bool>& is_cancelled,
                            const std::string& description) {
-  const auto open_path = [&](int flags) {
-    descriptor =
-        os::FileDescriptor(open_with_umask(path, kAppendFlags | O_CREAT | flags, file_mode_mask));
+  const auto open_path = [&](int flags, mode_t mode = DEFFILEMODE) {
+    descriptor = os::FileDescriptor(
+        open_with_umask(path, kAppendFlags | O_CREAT | flags, mode, file_mode_mask));
     if (flags == 0) os::check_result(descriptor.get(), description.c_str());
     if (descriptor) inode_id = find_inode_id(descriptor.get());
   };
@@ -57,17 +59,16 @@ bool OutputFile::open_file(OldContent old_content, const std::atomic<bool>& is_c
   if (!inode_id || old_content == OldContent::kKeep) return true;
   const InodeLock lock(inode_id);
   // Each of these calls may block beyond the end of this run.
-  if (struct stat status{};
-      old_content == OldContent::kReplace && is_own_regular_file(path, status)) {
+  const auto permissions = old_content == OldContent::kReplace && is_own_regular_file(path)
+                               ? os::FilePermissions::read_from_file(descriptor.get())
+                               : std::nullopt;
+  if (permissions) {
     descriptor.reset();
     const bool is_removed = !is_cancelled && ::unlink(path.c_str()) == 0;
-    // Until it has its group and mode, the file must admit nobody whom the old one did not.
-    if (is_removed) file_mode_mask = S_IRWXG | S_IRWXO;
-    open_path(0);
+    // Until it has its permissions, the file must admit nobody whom the old one did not.
+    open_path(0, is_removed ? S_IRUSR | S_IWUSR : DEFFILEMODE);
     if (is_removed) {
-      // The user may have left the group.
-      std::ignore = ::fchown(descriptor.get(), -1, status.st_gid);
-      ::fchmod(descriptor.get(), status.st_mode & ACCESSPERMS);
+      permissions->apply_to_file(descriptor.get());
       return true;
     }
   }
@@ -102,7 +103,7 @@ void remove_retry_files(const std::string& path, const std::string& child_suffix
   const std::string stem = path.substr(0, path.size() - child_suffix.size());
   for (uint32_t retry_count = 1; !is_cancelled; ++retry_count) {
     const std::string retry_path = (stem + get_retry_suffix(retry_count)).append(child_suffix);
-    if (struct stat status{}; !is_own_regular_file(retry_path, status)) {
+    if (!is_own_regular_file(retry_path)) {
       if (retry_count >= max_retry_count) return;
     } else if (!os::describe_protected_file(retry_path) && !is_cancelled) {
       ::unlink(retry_path.c_str());

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # An output file is readable by its owner and by one named user, but not by its group. After a rerun
 # the group must still be refused. CONTROL=1 leaves the file at mode 0600, without an ACL.
 . "$(dirname "$0")/../support/two_users.sh"

@@ -29,6 +29,8 @@ install(FILES banyan-agent@.service DESTINATION lib/systemd/system)
 install(FILES ../bindings/fortran/banyan.f90 DESTINATION include)
 install(DIRECTORY ../bindings/python/banyan DESTINATION lib/python3/dist-packages
         PATTERN __pycache__ EXCLUDE)
+configure_file(../bindings/python/sitecustomize.py ${PROJECT_BINARY_DIR}/share/banyan/python/sitecustomize.py COPYONLY)
+install(FILES ../bindings/python/sitecustomize.py DESTINATION share/banyan/python)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/banyan)
 install(DIRECTORY ../docs ../examples DESTINATION share/doc/banyan PATTERN CMakeLists.txt EXCLUDE)
 

@@ -10,6 +10,7 @@
 #include "core/base/placeholders.hpp"
 #include "os/io/protected_files.hpp"
 #include "os/io/terminal.hpp"
+#include "os/process/environment.hpp"
 
 namespace banyan {
 namespace {
@@ -26,6 +27,14 @@ bool has_rank_placeholder(const std::string& pattern) {
     return std::nullopt;
   });
   return has_rank;
+}
+
+std::optional<std::string> find_python_module_directory() {
+  std::error_code error;
+  const std::filesystem::path executable = std::filesystem::read_symlink("/proc/self/exe", error);
+  auto directory = executable.parent_path().parent_path() / "share/banyan/python";
+  if (error || !std::filesystem::is_directory(directory, error)) return std::nullopt;
+  return directory;
 }
 
 }  // namespace
@@ -147,7 +156,20 @@ RankStream OutputSettings::open_stream(Destination& destination, uint32_t local_
 std::vector<std::string> OutputSettings::get_default_variables() {
   return {"OMPI_MCA_ess_base_stream_buffering=0",  // Open MPI 4
           "OMPI_MCA_ompi_stream_buffering=0",      // Open MPI 5
-          "GFORTRAN_UNBUFFERED_PRECONNECTED=y", "PYTHONUNBUFFERED=1"};
+          "GFORTRAN_UNBUFFERED_PRECONNECTED=y"};
+}
+
+// An unbuffered Python drops the rest of a write that a signal interrupts. sitecustomize.py
+// prevents that.
+void OutputSettings::add_python_variables(std::vector<std::string>& environment) {
+  if (os::find_variable(environment, "PYTHONUNBUFFERED")) return;
+  environment.emplace_back("PYTHONUNBUFFERED=1");
+  static const std::optional<std::string> module_directory = find_python_module_directory();
+  if (!module_directory) return;
+  const std::string_view user_path = os::find_variable(environment, "PYTHONPATH").value_or("");
+  // An empty element would mean the working directory.
+  os::set_variable(environment, fmt::format("PYTHONPATH={}{}{}", *module_directory,
+                                            user_path.empty() ? "" : ":", user_path));
 }
 
 }  // namespace banyan

@@ -42,6 +42,8 @@ class OutputSettings {
   bool lacks_terminals() const { return lacks_terminals_; }
   // Variables that keep language runtimes from buffering lines, which a kill would lose.
   static std::vector<std::string> get_default_variables();
+  // Likewise for Python, unless `environment` has PYTHONUNBUFFERED.
+  static void add_python_variables(std::vector<std::string>& environment);
 
  private:
   struct RankFile {

@@ -241,6 +241,7 @@ std::vector<std::string> RankSpawner::make_shared_environment(
   append_missing_variables(all, job_environment_);
   append_missing_variables(all, inheritance.default_environment);
   append_missing_variables(all, OutputSettings::get_default_variables());
+  OutputSettings::add_python_variables(all);
   all.erase(all.begin(), all.begin() + rank_variable_count);
   return all;
 }

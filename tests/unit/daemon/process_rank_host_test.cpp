@@ -6,6 +6,7 @@
 
 #include <asio/executor_work_guard.hpp>
 #include <csignal>
+#include <filesystem>
 
 #include "os/io/io.hpp"
 #include "os/process/descendants.hpp"
@@ -137,6 +138,9 @@ TEST_F(ProcessRankHostTest, SetsVariablesOnceAndOverridesInheritedOnes) {
   const size_t offset = text.find("BANYAN_VARIABLE_ORIGINS=");
   ASSERT_NE(offset, std::string::npos);
   text.erase(offset, text.find('\n', offset) + 1 - offset);
+  const auto python_directory =
+      std::filesystem::canonical("/proc/self/exe").parent_path().parent_path() /
+      "share/banyan/python";
   EXPECT_EQ(text,
             "NAME=front end\nBANYAN_RANK=4\nOMPI_COMM_WORLD_RANK=4\nPALS_RANKID=4\n"
             "BANYAN_LOCAL_RANK=1\n"
@@ -149,7 +153,8 @@ TEST_F(ProcessRankHostTest, SetsVariablesOnceAndOverridesInheritedOnes) {
                 std::to_string(::getpid()) +
                 "\nBANYAN_RANKS=kept\nOMPI_MCA_ess_base_stream_buffering=0\n"
                 "OMPI_MCA_ompi_stream_buffering=0\nGFORTRAN_UNBUFFERED_PRECONNECTED=y\n"
-                "PYTHONUNBUFFERED=1\n");
+                "PYTHONUNBUFFERED=1\nPYTHONPATH=" +
+                python_directory.string() + "\n");
 }
 
 TEST_F(ProcessRankHostTest, PassesFrontEndDescriptors) {

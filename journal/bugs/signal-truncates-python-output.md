@@ -1,0 +1,15 @@
+# A signal truncated a Python rank's output
+
+**Found by** a tester: about 400,000 of 2,000,000 lines and status 0 after Ctrl-Z or a handled `SIGUSR1`.
+
+**Cause.** Ranks get `PYTHONUNBUFFERED=1`. A text stream then writes to a raw file and ignores its result, and any signal makes a blocked write to a pipe short.
+
+| Option | Result |
+|---|---|
+| Do not set the variable | A killed rank loses its last lines. No variable selects line buffering. |
+| Drain the pipe before each signal | The next write can block again, and the program's own timers and children send signals too. |
+| A `sitecustomize` module that completes short writes | Chosen. It removes its directory from `sys.path`, and imports the module that it hides. |
+
+**Test.** The reproducer, and `test_python_output.py`.
+
+**Cost.** `PYTHONPATH` has one more directory. A script that overwrites the variable, and `python -S`, still have Python's fault, as does a user's own `PYTHONUNBUFFERED`.

@@ -15,6 +15,7 @@ namespace {
 
 constexpr uint64_t kMaxBacklogBytes = uint64_t{16} << 20;
 constexpr std::chrono::seconds kStallTimeout{10};
+constexpr std::chrono::milliseconds kStallPollInterval{250};
 
 bool has_read_end(asio::posix::stream_descriptor& write_end) {
   pollfd request{.fd = write_end.native_handle()};
@@ -66,6 +67,7 @@ class InputFrontEnd::JobInput : public std::enable_shared_from_this<JobInput> {
   struct Reader {
     asio::posix::stream_descriptor write_end;
     uint64_t offset = 0;
+    std::chrono::milliseconds stall_time{};  // at stalled_offset_, while it was not stopped
     bool is_writing = false;
     bool is_abandoned = false;  // the input beyond its current chunk is discarded
   };
@@ -123,19 +125,28 @@ class InputFrontEnd::JobInput : public std::enable_shared_from_this<JobInput> {
     if (excess_bytes == 0 || has_ended_) {
       stalled_offset_.reset();
     } else if (std::exchange(stalled_offset_, min_offset) != min_offset) {
-      stall_timer_.expires_after(kStallTimeout);
-      stall_timer_.async_wait([weak_self = weak_from_this()](std::error_code error) {
-        if (const auto self = weak_self.lock(); self && !error) self->abandon_stalled_readers();
-      });
+      for (auto& [rank, reader] : readers_) reader.stall_time = {};
+      schedule_stall_poll();
     }
   }
 
+  void schedule_stall_poll() {
+    stall_timer_.expires_after(kStallPollInterval);
+    stall_timer_.async_wait([weak_self = weak_from_this()](std::error_code error) {
+      if (const auto self = weak_self.lock(); self && !error) self->abandon_stalled_readers();
+    });
+  }
+
   void abandon_stalled_readers() {
-    const std::optional<uint64_t> offset = std::exchange(stalled_offset_, std::nullopt);
+    if (!stalled_offset_) return;
+    schedule_stall_poll();
     for (auto& [rank, reader] : readers_) {
-      reader.is_abandoned |=
-          reader.offset == offset &&
-          os::read_process_state(runner_.find_rank_pid(job_id_, rank)).letter != 'T';
+      if (reader.offset != stalled_offset_ ||
+          os::read_process_state(runner_.find_rank_pid(job_id_, rank)).letter == 'T') {
+        continue;
+      }
+      reader.stall_time += kStallPollInterval;
+      reader.is_abandoned |= reader.stall_time >= kStallTimeout;
     }
     update_backlog();
   }

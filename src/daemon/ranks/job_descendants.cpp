@@ -1,8 +1,10 @@
 #include "daemon/ranks/job_descendants.hpp"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <csignal>
+#include <functional>
 
 #include "daemon/ranks/output_filters.hpp"
 #include "os/process/descendants.hpp"
@@ -30,6 +32,24 @@ std::set<ino_t> list_daemon_read_ends() {
 
 bool is_job_control_signal(int signal_number) {
   return signal_number == SIGSTOP || signal_number == SIGCONT;
+}
+
+// The signal to a rank's group also reaches a process that has been forked meanwhile.
+void send_job_control_signal(std::span<const os::Process* const> ranks, int signal_number,
+                             const std::function<std::vector<pid_t>()>& list_orphans) {
+  constexpr std::chrono::milliseconds kStopTimeout{500};
+  std::vector<pid_t> pids;
+  if (signal_number == SIGSTOP) {
+    for (const os::Process* rank : ranks) pids.push_back(rank->get_pid());
+    os::stop_process_trees(pids, kStopTimeout);
+    os::stop_process_trees(list_orphans(), kStopTimeout);
+  } else {
+    for (const os::Process* rank : ranks) {
+      os::continue_process_trees(os::list_children(rank->get_pid()));
+    }
+    os::continue_process_trees(list_orphans());
+  }
+  for (const os::Process* rank : ranks) rank->signal_group(signal_number);
 }
 
 }  // namespace
@@ -79,27 +99,24 @@ std::optional<JobDescendants::GroupState> JobDescendants::find_group_state(pid_t
 // found.
 void JobDescendants::signal_processes(const std::vector<const os::Process*>& ranks,
                                       int signal_number, const std::set<pid_t>& spared_pids) {
-  const bool spares_filters = !is_job_control_signal(signal_number);
+  if (is_job_control_signal(signal_number)) {
+    send_job_control_signal(ranks, signal_number, [this] { return list_orphans(); });
+    return;
+  }
   std::set<pid_t> pids;
   std::set<pid_t> filters = spared_pids;
   for (const os::Process* rank : ranks) {
-    if (!spares_filters) rank->signal_group(signal_number);
     const std::vector<pid_t> members = os::list_process_tree(rank->get_pid());
     pids.insert(members.begin() + 1, members.end());
-    if (spares_filters && members.size() > 1) {
+    if (members.size() > 1) {
       filters.merge(find_attached_filters(rank->get_pid(), signal_number, daemon_pipes_));
     }
   }
   for (const pid_t orphan : list_orphans()) {
     const std::vector<pid_t> members = os::list_process_tree(orphan);
     pids.insert(members.begin(), members.end());
-    if (!spares_filters) continue;
     if (is_filter(members)) filters.insert(members.begin(), members.end());
     filters.merge(find_attached_filters(orphan, signal_number, daemon_pipes_));
-  }
-  if (!spares_filters) {
-    for (const pid_t pid : pids) ::kill(pid, signal_number);
-    return;
   }
   // The kernel discards other signals during a core dump.
   if (signal_number == SIGKILL) {
@@ -113,29 +130,76 @@ void JobDescendants::signal_processes(const std::vector<const os::Process*>& ran
     if (!filters.contains(pid)) other_members[::getpgid(pid)].push_back(pid);
   }
   for (const os::Process* rank : ranks) {
+    std::vector<pid_t>& members = other_members[rank->get_pid()];
     if (!groups_with_filters.contains(rank->get_pid())) {
-      std::vector<pid_t>& members = other_members[rank->get_pid()];
       members.push_back(rank->get_pid());
       signal_group(*rank, signal_number, members);
       continue;
     }
-    if (!spared_pids.contains(rank->get_pid())) ::kill(rank->get_pid(), signal_number);
-    for (const pid_t pid : other_members[rank->get_pid()]) ::kill(pid, signal_number);
+    if (!spared_pids.contains(rank->get_pid())) members.insert(members.begin(), rank->get_pid());
+    if (is_ending_group(rank->get_pid())) fatal_signals_.add_signal(signal_number, members);
+    for (const pid_t pid : members) ::kill(pid, signal_number);
   }
+}
+
+bool JobDescendants::is_ending_group(pid_t group_id) const {
+  const auto entry = group_states_.find(group_id);
+  return entry != group_states_.end() && entry->second == GroupState::kEnding;
 }
 
 void JobDescendants::signal_group(const os::Process& rank, int signal_number,
                                   std::span<const pid_t> members) {
-  if (!is_job_control_signal(signal_number) &&
-      find_group_state(rank.get_pid()) == GroupState::kEnding) {
-    fatal_signals_.add_signal(rank.get_pid(), signal_number, members);
+  if (is_job_control_signal(signal_number)) {
+    send_job_control_signal(std::array{&rank}, signal_number, [] { return std::vector<pid_t>(); });
+    return;
   }
+  if (is_ending_group(rank.get_pid())) fatal_signals_.add_signal(signal_number, members);
   rank.signal_group(signal_number);
+}
+
+void JobDescendants::record_other_groups(std::span<const pid_t> rank_pids, int signal_number) {
+  ending_signal_number_ = signal_number;
+  const auto is_in_rank_group = [this](pid_t pid) { return find_group_state(pid).has_value(); };
+  for (const pid_t rank_pid : rank_pids) {
+    std::vector<pid_t> members = os::list_process_tree(rank_pid);
+    members.erase(members.begin());
+    std::erase_if(members, is_in_rank_group);
+    if (members.empty()) continue;
+    const std::set<pid_t> filters = find_attached_filters(rank_pid, signal_number, daemon_pipes_);
+    std::erase_if(members, [&](pid_t pid) { return filters.contains(pid); });
+    unsignalled_pids_.insert(members.begin(), members.end());
+  }
+  for (const pid_t orphan : list_orphans()) {
+    for (const pid_t member : os::list_process_tree(orphan)) {
+      if (!is_in_rank_group(member)) background_group_ids_.insert(::getpgid(member));
+    }
+  }
+}
+
+void JobDescendants::send_missed_signals() {
+  const std::vector<pid_t> orphans = list_orphans();
+  for (const pid_t orphan : orphans) {
+    if (!unsignalled_pids_.contains(orphan)) continue;
+    const pid_t group_id = ::getpgid(orphan);
+    const std::set<pid_t> filters =
+        find_attached_filters(orphan, ending_signal_number_, daemon_pipes_);
+    std::vector<pid_t> members = os::list_process_tree(orphan);
+    std::erase_if(members,
+                  [&](pid_t pid) { return ::getpgid(pid) != group_id || filters.contains(pid); });
+    set_group_state(group_id, GroupState::kEnding);
+    fatal_signals_.add_signal(ending_signal_number_, members);
+    for (const pid_t member : members) {
+      unsignalled_pids_.erase(member);
+      ::kill(member, ending_signal_number_);
+    }
+  }
+  fatal_signals_.repeat_signals(orphans);
 }
 
 std::set<std::string> JobDescendants::signal_background_writers(int signal_number) const {
   const auto lacks_signal = [this](pid_t pid) {
-    return find_group_state(pid) == GroupState::kNotEnded;
+    const std::optional<GroupState> state = find_group_state(pid);
+    return state ? *state == GroupState::kNotEnded : background_group_ids_.contains(::getpgid(pid));
   };
   std::set<std::string> names;
   if (std::ranges::none_of(list_orphans(), lacks_signal)) return names;

@@ -62,10 +62,15 @@ class JobDescendants {
                         const std::set<pid_t>& spared_pids);
   // Spares no filter. `members` are those of the group that exist before the signal.
   void signal_group(const os::Process& rank, int signal_number, std::span<const pid_t> members);
-  // Signals the background writers in GroupState::kNotEnded groups, without their filters. Returns
-  // their names.
+  // Call it before the signal that ends the job. A descendant that has left its rank's group, as
+  // timeout(1) does, gets that signal only as an orphan, because its parent may forward it.
+  void record_other_groups(std::span<const pid_t> rank_pids, int signal_number);
+  bool has_unsignalled_descendants() const { return !unsignalled_pids_.empty(); }
+  // Sends the signal that ends the job to the orphans that have missed it.
+  void send_missed_signals();
+  // Signals the background writers that were orphans before the job's end and have not got its
+  // signal, without their filters. Returns their names.
   std::set<std::string> signal_background_writers(int signal_number) const;
-  void repeat_missed_signals() { fatal_signals_.repeat_signals(list_orphans()); }
   std::vector<pid_t> list_orphans() const;
   std::set<std::string> read_orphan_names() const;
   // Whether an orphan other than a filter still runs in a GroupState::kEnding group.
@@ -89,6 +94,7 @@ class JobDescendants {
   bool is_filter(std::span<const pid_t> members) const;
   // nullopt if the process has left its rank's group.
   std::optional<GroupState> find_group_state(pid_t pid) const;
+  bool is_ending_group(pid_t group_id) const;
 
   JobId job_id_;
   std::shared_ptr<ActiveTags> active_tags_;
@@ -96,10 +102,14 @@ class JobDescendants {
   rlimit inherited_limit_{};
   std::set<ino_t> input_pipes_;
   std::set<ino_t> daemon_pipes_;              // between the daemon and the ranks
-  std::map<pid_t, GroupState> group_states_;  // by the rank's pid, also after its exit
+  std::map<pid_t, GroupState> group_states_;  // by group id, also after the leader's exit
   std::set<pid_t> filters_;  // one stays a filter while it works on the input that it has read
   std::optional<std::set<ino_t>> output_pipes_;  // cached by has_output_holder
   FatalSignals fatal_signals_;
+  // As record_other_groups has found them, below running ranks and among the orphans.
+  std::set<pid_t> unsignalled_pids_;
+  std::set<pid_t> background_group_ids_;
+  int ending_signal_number_ = 0;
   bool spares_core_dumps_ = true;
 };
 

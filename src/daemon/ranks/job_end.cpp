@@ -67,7 +67,7 @@ void JobProcesses::poll_descendants(milliseconds delay) {
 }
 
 bool JobProcesses::await_descendants() {
-  if (group_state_ == JobDescendants::GroupState::kEnding) descendants_->repeat_missed_signals();
+  if (group_state_ == JobDescendants::GroupState::kEnding) descendants_->send_missed_signals();
   if (state_ == State::kAwaitingOutput) {
     if (!is_killed() && await_output()) return true;
     state_ = State::kAwaitingFilters;
@@ -130,8 +130,8 @@ bool JobProcesses::await_filters() {
 
 // The grace period lets `save & exit 3` finish, although that exit ends the job.
 void JobProcesses::schedule_writer_signal(int signal_number) {
-  if (!last_exit_time_) return;
-  writer_signal_timer_.expires_at(*last_exit_time_ + kGracePeriod);
+  writer_signal_timer_.expires_at(last_exit_time_.value_or(std::chrono::steady_clock::now()) +
+                                  kGracePeriod);
   writer_signal_timer_.async_wait(bind_weakly([this, signal_number](const std::error_code& error) {
     if (error || job_ == nullptr || is_killed() || state_ > State::kAwaitingOutput) return;
     const std::set<std::string> names = descendants_->signal_background_writers(signal_number);

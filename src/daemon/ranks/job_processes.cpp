@@ -29,14 +29,21 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
   for (const Rank rank : job.local_ranks.to_vector()) ranks_.push_back({.rank = rank});
 }
 
+std::vector<pid_t> JobProcesses::list_running_pids() const {
+  std::vector<pid_t> pids;
+  for (const LocalRank& local : ranks_) {
+    if (local.running) pids.push_back(local.running->process.get_pid());
+  }
+  return pids;
+}
+
 // The child of a fork that is in progress inherits a process group's SIGSTOP, but the kernel
 // discards an unhandled SIGCONT for it. So that child would stay stopped.
 void JobProcesses::wait_for_suspension() const {
   constexpr milliseconds kTimeout{500};
   std::vector<pid_t> pids;
-  for (const LocalRank& local : ranks_) {
-    if (!local.running) continue;
-    const std::vector<pid_t> members = os::list_process_tree(local.running->process.get_pid());
+  for (const pid_t rank_pid : list_running_pids()) {
+    const std::vector<pid_t> members = os::list_process_tree(rank_pid);
     pids.insert(pids.end(), members.begin(), members.end());
   }
   os::wait_until_stopped(pids, kTimeout);
@@ -72,6 +79,8 @@ void JobProcesses::end_ranks(int signal_number) {
   spawner_->cancel_task_prologs();
   if (group_state_ == JobDescendants::GroupState::kNotEnded && signal_number != SIGKILL) {
     schedule_writer_signal(signal_number);
+    if (descendants_) descendants_->record_other_groups(list_running_pids(), signal_number);
+    schedule_ending_poll();
   }
   if (!is_killed()) set_group_state(JobDescendants::GroupState::kEnding);
   if (signal_number == SIGKILL) end_core_dumps();
@@ -281,6 +290,12 @@ void JobProcesses::report_exit(LocalRank& local, bool may_defer) {
   if (!local.running) return;
   const auto exit = local.running->process.poll_exit();
   if (!exit) return;
+  local.is_awaiting_program = has_wrapped_program(local);
+  if (local.is_awaiting_program) {
+    local.is_exit_deferred = true;
+    schedule_ending_poll();
+    return;
+  }
   if (may_defer && exit->exit_code == 0 && exit->signal_number == 0 && defer_exit(local)) return;
   local.running.reset();
   last_exit_time_ = std::chrono::steady_clock::now();

@@ -105,9 +105,10 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   struct LocalRank {
     Rank rank = 0;
     bool is_attached = false;
-    bool has_exited = false;        // or has been reported by on_rank_crashed
-    bool is_dumping_core = false;   // or releasing its memory after a failure
-    bool is_exit_deferred = false;  // by a front end
+    bool has_exited = false;           // or has been reported by on_rank_crashed
+    bool is_dumping_core = false;      // or releasing its memory after a failure
+    bool is_exit_deferred = false;     // by a front end, or while is_awaiting_program
+    bool is_awaiting_program = false;  // its process has exited, and has_wrapped_program holds
     std::unique_ptr<RunningProcess> running;
     std::map<RankInterface, SessionProcess> sessions;
     std::vector<std::shared_ptr<OutputPipe>> pipes;
@@ -154,6 +155,12 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void mark_exited(LocalRank& local);
   void end_core_dumps();
   void wait_for_suspension() const;
+  std::vector<pid_t> list_running_pids() const;
+  // Whether the job is being ended, and a process below the rank's own has an open session. It may
+  // need that for a checkpoint, so the rank lives on if the signal kills only the wrapper.
+  bool has_wrapped_program(const LocalRank& local) const;
+  // Polls for the end of such programs, and for orphans that lack the signal.
+  void schedule_ending_poll();
   void schedule_termination_poll();
   void poll_session(LocalRank& local, RankInterface interface);
   void end_session(LocalRank& local, RankInterface interface, bool has_successor);
@@ -213,10 +220,12 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   std::set<std::string> reported_names_;          // of killed descendants
   JobDescendants::GroupState group_state_{};      // of the running ranks
   bool is_suspended_ = false;
+  bool is_ending_poll_scheduled_ = false;
   bool is_in_final_grace_period_ = false;  // after SIGKILL, or the timeout of kAwaitingOutput
   std::optional<std::chrono::steady_clock::time_point> last_exit_time_;
   asio::steady_timer timer_;
   asio::steady_timer writer_signal_timer_{context_.io_context};
+  asio::steady_timer ending_timer_{context_.io_context};
   asio::steady_timer termination_timer_{context_.io_context};
 };
 

@@ -13,6 +13,7 @@ namespace {
 // The second poll that finds a termination reports it, so the rank's exit, which has the status,
 // usually comes first.
 constexpr std::chrono::seconds kPollInterval{2};
+constexpr std::chrono::milliseconds kEndingPollInterval{20};
 constexpr std::array kInterfaces{RankInterface::kLibbanyan, RankInterface::kPmi};
 
 }  // namespace
@@ -43,12 +44,37 @@ bool JobProcesses::has_terminating_rank(const IndexSet& ranks) const {
   return std::ranges::any_of(ranks_, [&](const LocalRank& local) {
     if (!local.running || local.has_exited || !ranks.contains(local.rank)) return false;
     const pid_t pid = local.running->process.get_pid();
-    return os::is_process_terminating(pid) ||
+    return (os::is_process_terminating(pid) && !has_wrapped_program(local)) ||
            std::ranges::any_of(local.sessions, [pid](const auto& entry) {
              return entry.second.identity.pid != pid &&
                     os::has_process_ended(entry.second.identity);
            });
   });
+}
+
+bool JobProcesses::has_wrapped_program(const LocalRank& local) const {
+  if (group_state_ != JobDescendants::GroupState::kEnding || !local.running) return false;
+  return std::ranges::any_of(local.sessions, [&](const auto& entry) {
+    return entry.second.identity.pid != local.running->process.get_pid() &&
+           !os::has_process_ended(entry.second.identity);
+  });
+}
+
+void JobProcesses::schedule_ending_poll() {
+  const bool is_needed = state_ == State::kRunning && !is_killed() &&
+                         (descendants_->has_unsignalled_descendants() ||
+                          std::ranges::any_of(ranks_, &LocalRank::is_awaiting_program));
+  if (!is_needed || std::exchange(is_ending_poll_scheduled_, true)) return;
+  ending_timer_.expires_after(kEndingPollInterval);
+  ending_timer_.async_wait(bind_weakly([this](const std::error_code& /*error*/) {
+    is_ending_poll_scheduled_ = false;
+    if (state_ != State::kRunning || is_killed()) return;
+    descendants_->send_missed_signals();
+    for (LocalRank& local : ranks_) {
+      if (local.is_awaiting_program) report_exit(local);
+    }
+    schedule_ending_poll();
+  }));
 }
 
 void JobProcesses::schedule_termination_poll() {
@@ -65,7 +91,7 @@ void JobProcesses::schedule_termination_poll() {
 }
 
 void JobProcesses::poll_core_dump(LocalRank& local) {
-  if (job_ == nullptr || !local.running) return;
+  if (job_ == nullptr || !local.running || has_wrapped_program(local)) return;
   const int wait_status = os::find_pending_wait_status(local.running->process.get_pid());
   if (wait_status == 0 || !std::exchange(local.is_dumping_core, true)) return;
   mark_exited(local);

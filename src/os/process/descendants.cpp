@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <chrono>
 #include <csignal>
 #include <filesystem>
@@ -114,6 +115,27 @@ void wait_until_stopped(std::span<const pid_t> pids, std::chrono::milliseconds t
         std::this_thread::sleep_for(std::chrono::milliseconds(1));
       }
     }
+  }
+}
+
+void stop_process_trees(std::vector<pid_t> root_pids, std::chrono::milliseconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (std::vector<pid_t> pids = std::move(root_pids); !pids.empty();) {
+    for (const pid_t pid : pids) ::kill(pid, SIGSTOP);
+    std::erase_if(pids, [](pid_t pid) { return list_children(pid).empty(); });
+    wait_until_stopped(pids, std::chrono::ceil<std::chrono::milliseconds>(
+                                 deadline - std::chrono::steady_clock::now()));
+    std::vector<pid_t> children;
+    for (const pid_t pid : pids) append_children(pid, children);
+    pids = std::move(children);
+  }
+}
+
+void continue_process_trees(std::span<const pid_t> root_pids) {
+  for (const pid_t root_pid : root_pids) {
+    std::vector<pid_t> pids = list_process_tree(root_pid);
+    std::ranges::reverse(pids);
+    for (const pid_t pid : pids) ::kill(pid, SIGCONT);
   }
 }
 

@@ -27,6 +27,15 @@ std::vector<pid_t> list_process_tree(pid_t pid);
 // Blocks while a thread of `pids` is running or uninterruptible, for at most `timeout`.
 void wait_until_stopped(std::span<const pid_t> pids, std::chrono::milliseconds timeout);
 
+// A wrapper such as su or sg stops itself if it sees its child stopped, possibly only after the
+// SIGCONT. So neither function lets a parent run while its child is stopped.
+//
+// Stops root_pids and their descendants, parents first. Blocks for at most `timeout` while parents
+// stop. It can miss the first child of a process that is forking.
+void stop_process_trees(std::vector<pid_t> root_pids, std::chrono::milliseconds timeout);
+// Continues them, children first.
+void continue_process_trees(std::span<const pid_t> root_pids);
+
 // Kills and reaps every descendant, including those in other sessions and those forked meanwhile.
 // Makes the caller a subreaper. Blocks until none is left, or for 5 s if one does not respond to
 // SIGKILL (uninterruptible sleep, or another user's process).

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <filesystem>
 
@@ -27,7 +28,10 @@ bool DescendantSuspension::stop_descendants() {
 
 void DescendantSuspension::continue_descendants() {
   if (stopped_pids_.empty()) return;
-  for (const pid_t pid : list_descendants()) {
+  // Children first, as in continue_process_trees.
+  std::vector<pid_t> pids = list_descendants();
+  std::ranges::reverse(pids);
+  for (const pid_t pid : pids) {
     if (stopped_pids_.contains(pid)) ::kill(pid, SIGCONT);
   }
   stopped_pids_.clear();

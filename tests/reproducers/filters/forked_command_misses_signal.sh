@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A command that a shell forks while SIGTERM is pending must get that signal, also if another process of the group handles it.
 # The Python rank blocks the signals that bash blocks around fork. With CONTROL=1 the other process has no handler.
 . "$(dirname "$0")/../support/common.sh"

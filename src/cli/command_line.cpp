@@ -87,10 +87,7 @@ void check_stdout() {
   }
 }
 
-}  // namespace
-
-int run_command_line(int argument_count, char** arguments, const EntryPoints& entry_points) {
-  open_standard_streams();
+int run_and_report_errors(int argument_count, char** arguments, const EntryPoints& entry_points) {
   try {
     const std::string name = std::filesystem::path(arguments[0]).filename();
     const Arguments words(arguments + 1, arguments + argument_count);
@@ -110,6 +107,15 @@ int run_command_line(int argument_count, char** arguments, const EntryPoints& en
     print_diagnostic("banyan: {}\n", os::describe_exception(error));
     return kLaunchFailureStatus;
   }
+}
+
+}  // namespace
+
+int run_command_line(int argument_count, char** arguments, const EntryPoints& entry_points) {
+  open_standard_streams();
+  const int exit_status = run_and_report_errors(argument_count, arguments, entry_points);
+  raise_received_interrupt(exit_status);
+  return exit_status;
 }
 
 }  // namespace banyan::cli

@@ -140,7 +140,7 @@ def test_job_that_ends_without_a_root_keeps_its_output_and_status(tree, signal_n
 
 
 @pytest.mark.parametrize(
-    ("signal_number", "exit_status"), [(signal.SIGINT, 130), (signal.SIGKILL, -9)]
+    ("signal_number", "exit_status"), [(signal.SIGINT, -2), (signal.SIGKILL, -9)]
 )
 def test_launcher_that_ends_without_a_root_ends_its_job(tree, signal_number, exit_status):
     job = tree.start_command("run", "sh", "-c", "echo ready; exec sleep 600")

@@ -18,6 +18,7 @@ namespace {
 // `timeout` sends one signal twice: to its child and to its process group.
 constexpr std::chrono::milliseconds kDuplicateSignalInterval{100};
 
+bool has_received_interrupt = false;
 std::atomic<int> deferred_signal_number;
 std::atomic<std::chrono::steady_clock::time_point> deferred_signal_time;
 
@@ -32,9 +33,15 @@ void defer_signal(int signal_number) {
   }
 }
 
+int record_signal(int signal_number) {
+  has_received_interrupt |= signal_number == SIGINT;
+  return signal_number;
+}
+
 }  // namespace
 
 bool TerminationFilter::is_new_request(int signal_number) {
+  record_signal(signal_number);
   const bool is_first = !std::exchange(has_request_, true);
   has_hangup_ |= signal_number == SIGHUP;
   if (signal_number != SIGTERM) return is_first || signal_number != SIGHUP;
@@ -59,7 +66,7 @@ TerminationDeferral::~TerminationDeferral() {
 bool TerminationDeferral::has_signal() { return deferred_signal_number != 0; }
 
 void TerminationDeferral::throw_if_signalled() {
-  if (const int signal_number = deferred_signal_number.exchange(0)) {
+  if (const int signal_number = record_signal(deferred_signal_number.exchange(0))) {
     throw ProgramError(kSignalStatusBase + signal_number, describe_termination(signal_number));
   }
 }
@@ -75,7 +82,9 @@ std::string describe_termination(int signal_number) {
 }
 
 int wait_for_termination_signal(std::chrono::milliseconds timeout) {
-  if (const int signal_number = deferred_signal_number.exchange(0)) return signal_number;
+  if (const int signal_number = deferred_signal_number.exchange(0)) {
+    return record_signal(signal_number);
+  }
   sigset_t signals;
   sigset_t previous_mask;
   sigemptyset(&signals);
@@ -85,7 +94,17 @@ int wait_for_termination_signal(std::chrono::milliseconds timeout) {
   ::pthread_sigmask(SIG_BLOCK, &signals, &previous_mask);
   const int signal_number = ::sigtimedwait(&signals, nullptr, &duration);
   ::pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
-  return std::max(signal_number, 0);
+  return record_signal(std::max(signal_number, 0));
+}
+
+void raise_received_interrupt(int exit_status) {
+  if (!has_received_interrupt || exit_status != kSignalStatusBase + SIGINT) return;
+  std::signal(SIGINT, SIG_DFL);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  std::raise(SIGINT);
 }
 
 }  // namespace banyan::cli

@@ -21,6 +21,10 @@ std::string describe_termination(int signal_number);
 // Requires that no other thread accepts it.
 int wait_for_termination_signal(std::chrono::milliseconds timeout);
 
+// Ends the process by SIGINT if it has received one, and that is the cause of exit_status. A shell
+// continues its script or loop after a command that only exits.
+void raise_received_interrupt(int exit_status);
+
 // One request to terminate can arrive as several signals. A closing terminal sends SIGHUP twice,
 // and SIGTERM too if the job is suspended; systemd sends both; `timeout` sends SIGTERM twice.
 class TerminationFilter {

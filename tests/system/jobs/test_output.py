@@ -100,7 +100,7 @@ def test_stalled_reader_keeps_memory_flat_and_sigint_working(banyan, redirection
     assert memory_samples[1] - memory_samples[0] < 4 << 20
     job.process.send_signal(signal.SIGINT)
     result = job.wait_for_exit(timeout_s=10)
-    assert result.exit_status == 130
+    assert result.exit_status == -signal.SIGINT
     assert redirection or "SIGINT" in result.stderr
 
 

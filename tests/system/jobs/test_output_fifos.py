@@ -43,7 +43,7 @@ def test_signal_ends_the_wait_for_a_reader(banyan, tmp_path, fifo):
         return job.process.poll() is not None
 
     wait_until(interrupt_launcher, "the launcher exits")
-    job.wait_for_exit().assert_failure(130, "SIGINT", f"{fifo} has no reader")
+    job.wait_for_exit().assert_failure(-signal.SIGINT, "SIGINT", f"{fifo} has no reader")
 
 
 def test_late_and_slow_reader_gets_all_output(banyan, fifo):
@@ -79,5 +79,5 @@ def test_signal_ends_a_blocked_write(banyan, tmp_path, full_fifo, option):
     wait_until((tmp_path / "started").exists, "the rank has printed")
     job.process.send_signal(signal.SIGINT)
     result = job.wait_for_exit(20)
-    assert result.exit_status == 130, result.stderr
+    assert result.exit_status == -signal.SIGINT, result.stderr
     assert f"{full_fifo} is blocked" in result.stderr

@@ -32,12 +32,29 @@ def finish_ranks(job):
     return job.wait_for_exit()
 
 
+def get_exit_status(signal_number):
+    """A launcher dies of SIGINT, and exits after any other signal."""
+    return -signal_number if signal_number == signal.SIGINT else 128 + signal_number
+
+
+def test_interrupt_ends_the_loop_of_a_shell(banyan):
+    loop = 'for _ in 1 2; do "$@"; echo continued; done'
+    prefix = ["env", "--default-signal", "bash", "-c", loop, "bash"]
+    job = start_ranks(banyan, ":", prefix=prefix)
+    os.killpg(job.process.pid, signal.SIGINT)
+    assert "continued" not in job.wait_for_exit().assert_failure(-signal.SIGINT, "SIGINT").stdout
+
+
+def test_launcher_exits_if_only_a_rank_gets_sigint(banyan):
+    banyan.run_job("env", "--default-signal", "sh", "-c", "kill -INT $$").assert_failure(130)
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
 def test_signal_to_the_foreground_group_reaches_ranks_once(banyan, signal_number):
     setup = f"trap 'echo caught; exit 0' {int(signal_number)}"
     job = start_ranks(banyan, setup, prefix=["env", "--default-signal"])
     os.killpg(job.process.pid, signal_number)
-    result = job.wait_for_exit().assert_failure(128 + signal_number, signal_number.name)
+    result = job.wait_for_exit().assert_failure(get_exit_status(signal_number), signal_number.name)
     banyan.assert_no_strays(timeout_s=0)
     assert result.stdout.count("caught") == 2
 
@@ -47,7 +64,7 @@ def test_second_signal_skips_the_grace_period(banyan):
     job.process.send_signal(signal.SIGINT)
     job.wait_for_output("caught", 2)
     job.process.send_signal(signal.SIGINT)
-    assert "survived" not in job.wait_for_exit().assert_failure(130).stdout
+    assert "survived" not in job.wait_for_exit().assert_failure(-signal.SIGINT).stdout
 
 
 def test_two_sigints_at_random_times_leave_no_process(banyan):
@@ -59,7 +76,7 @@ def test_two_sigints_at_random_times_leave_no_process(banyan):
         for delay_s in delays_s:
             time.sleep(delay_s)
             job.process.send_signal(signal.SIGINT)
-        assert job.wait_for_exit(timeout_s=10).exit_status in (130, -signal.SIGINT), delays_s
+        assert job.wait_for_exit(timeout_s=10).exit_status == -signal.SIGINT, delays_s
         banyan.assert_no_strays(timeout_s=0)
 
 
@@ -123,7 +140,7 @@ def test_second_signal_does_not_wait_for_the_lease_of_a_frozen_root(banyan):
     job.process.send_signal(signal.SIGINT)
     time.sleep(0.5)
     job.process.send_signal(signal.SIGINT)
-    job.wait_for_exit(timeout_s=6.5).assert_failure(130)
+    job.wait_for_exit(timeout_s=6.5).assert_failure(-signal.SIGINT)
 
 
 @pytest.mark.parametrize("placement", ["-n 2", "--local-nodes 2", "--local-nodes 9"])
@@ -160,7 +177,7 @@ def test_hangup_and_suspension_leave_the_grace_period(banyan, tmp_path, signal_n
     (tmp_path / "trigger").touch()
     wait_until(lambda: len(list(tmp_path.glob("saved.*"))) == 2, "both ranks have saved", 4)
     job.process.send_signal(signal.SIGCONT)
-    job.wait_for_exit().assert_failure(128 + signal_numbers[0])
+    job.wait_for_exit().assert_failure(get_exit_status(signal_numbers[0]))
 
 
 def test_job_that_is_suspended_during_its_launch_does_not_start(banyan, tmp_path):
@@ -269,7 +286,7 @@ def test_sigint_to_the_group_during_the_launch_is_the_only_cause(banyan, placeme
         time.sleep(random.random() ** 2 * duration_s)
         os.killpg(job.process.pid, signal.SIGINT)
         result = job.wait_for_exit(timeout_s=4)
-        assert result.exit_status in (130, -signal.SIGINT), result.stderr
+        assert result.exit_status == -signal.SIGINT, result.stderr
 
 
 def test_launcher_killed_during_the_launch_leaves_no_process(banyan):

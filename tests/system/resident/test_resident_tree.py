@@ -96,7 +96,7 @@ def test_jobs_wait_for_slots_in_order(tree):
 def test_queued_job_ends_on_a_signal_or_its_time_limit(tree):
     tree.start_detached_job(*WAIT_FOR_GATE)
     assert tree.run_command("run", "--time-limit", "0.2s", "touch", "ran").exit_status == 124
-    for signal_number, exit_status in ((signal.SIGINT, 130), (signal.SIGKILL, -9)):
+    for signal_number, exit_status in ((signal.SIGINT, -2), (signal.SIGKILL, -9)):
         job = tree.start_command("run", "touch", "ran")
         tree.wait_for_phases("running", "queued")
         job.process.send_signal(signal_number)

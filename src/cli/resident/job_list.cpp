@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/resident/tree_client.hpp"
+#include "cli/text/printable_text.hpp"
 #include "core/base/host_ranges.hpp"
 #include "core/base/utc_time.hpp"
 #include "os/io/system_error.hpp"
@@ -71,9 +72,10 @@ void print_table(const std::vector<wire::JobSummaryT>& jobs, const Hosts& tree_h
       outcome += fmt::format(" after {} other job(s)", job.pending_dependency_count);
     }
     if (!job.reason.empty()) outcome += " " + job.reason.substr(0, job.reason.find('\n'));
-    fmt::print(kRow, job.job_id, job.name, job.member_index, job.phase, job.attempt_count,
-               format_time(job.submission_time_ms), format_time(job.start_time_ms),
-               format_time(job.end_time_ms), hosts.empty() ? "-" : hosts, outcome);
+    fmt::print(kRow, job.job_id, replace_control_characters(job.name), job.member_index, job.phase,
+               job.attempt_count, format_time(job.submission_time_ms),
+               format_time(job.start_time_ms), format_time(job.end_time_ms),
+               hosts.empty() ? "-" : hosts, replace_control_characters(outcome));
   }
 }
 

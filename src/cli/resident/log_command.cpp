@@ -7,6 +7,7 @@
 #include "cli/resident/commands.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/tree_client.hpp"
+#include "cli/text/printable_text.hpp"
 #include "cli/text/usage_error.hpp"
 #include "cli/watch/log_follower.hpp"
 #include "event_log/event_line.hpp"
@@ -19,15 +20,14 @@ namespace {
 constexpr std::chrono::milliseconds kFilePollInterval{100};
 constexpr uint64_t kPollsPerRootRequest = 10;
 
-std::string format_event(EventLine event) {
+std::string format_event(const EventLine& event) {
   std::string subject = event.job_id == 0 ? "" : fmt::format("job {} ", event.job_id);
   if (!event.nodes.empty()) {
     subject +=
         fmt::format("{}{}[node {}] ", event.hosts, event.hosts.empty() ? "" : " ", event.nodes);
   }
-  std::ranges::replace_if(
-      event.message, [](unsigned char byte) { return byte < ' '; }, ' ');
-  return fmt::format("{}  {:<16}  {}{}", event.time, event.type, subject, event.message);
+  return fmt::format("{}  {:<16}  {}{}", event.time, event.type, subject,
+                     replace_control_characters(event.message));
 }
 
 std::set<std::string> read_file_events(const std::string& path) {

@@ -122,18 +122,6 @@ void Launcher::add_frame_handlers() {
   dispatcher_.add_handler<wire::NodeSpanT>(
       [this](const wire::NodeSpanT& span) { result_.node_spans.push_back({span}); });
   dispatcher_.add_handler<wire::RootHeartbeat>([](const wire::RootHeartbeat&) {});
-  dispatcher_.add_handler<wire::SubmissionAccepted>(
-      [this](const wire::SubmissionAccepted&) { release_jobs(); });
-}
-
-void Launcher::release_jobs() {
-  if (abort_cause_) return;
-  try {
-    output_files_.truncate_files();
-    send_frame(make_frame(wire::ReleaseJobsT{}));
-  } catch (const std::system_error& error) {
-    abort_jobs({kLaunchFailureStatus, error.what()}, SIGTERM);
-  }
 }
 
 void Launcher::send_frame(Frame frame) {
@@ -265,12 +253,16 @@ void Launcher::handle_file_error(const std::set<JobId>& job_ids, const std::stri
   }
 }
 
-// The job continues, because rank 0 may not read its input at all.
-void Launcher::handle_read_error(const std::string& cause) {
+// The job continues, because rank 0 may not read its input at all. The root has the failure before
+// the rank sees the end of its input.
+void Launcher::handle_read_error(JobId job_id, const std::string& cause) {
   const std::string reason = "cannot read stdin: " + cause;
-  console_.write_message(reason);
-  reported_reasons_.insert(reason);
-  if (failed_jobs_.empty() && !abort_cause_) result_.outcome = {kLaunchFailureStatus, reason};
+  if (reported_reasons_.insert(reason).second) console_.write_message(reason);
+  if (!file_failure_) file_failure_ = {kLaunchFailureStatus, reason};
+  send_frame(make_frame(wire::AbortJobT{.job_id = job_id,
+                                        .exit_status = kLaunchFailureStatus,
+                                        .reason = reason,
+                                        .lets_ranks_finish = true}));
 }
 
 void Launcher::set_reading_paused(bool is_paused) {

@@ -41,7 +41,6 @@ class Launcher {
 
  private:
   void add_frame_handlers();
-  void release_jobs();
   void send_frame(Frame frame);
   void handle_frame(const Frame& frame);
   void handle_output(const wire::RankOutput& output, std::string_view data);
@@ -56,7 +55,7 @@ class Launcher {
   void handle_job_finished(wire::JobFinishedT message);
   void handle_write_error(OutputStream stream, int error_number);
   void handle_file_error(const std::set<JobId>& job_ids, const std::string& reason);
-  void handle_read_error(const std::string& cause);
+  void handle_read_error(JobId job_id, const std::string& cause);
   void set_reading_paused(bool is_paused);
   void watch_signals();
   void handle_signal(int signal_number);

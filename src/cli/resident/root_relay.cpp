@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <asio/post.hpp>
 #include <csignal>
+#include <thread>
 
 #include "cli/text/diagnostic.hpp"
 #include "core/admission/client_timing.hpp"
@@ -19,47 +21,70 @@ namespace {
 
 class RootRelay {
  public:
-  RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, bool holds_jobs,
+  RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, const OutputFiles& output_files,
             os::FileDescriptor socket);
 
  private:
   void forward_to_root(const Frame& frame);
   void forward_to_launcher(const Frame& frame);
-  void handle_commit();
+  void start_truncation();
+  void answer_truncation_requests();
   void send_heartbeat();
 
-  bool is_acceptance_pending_;
+  TreeClient& tree_;
+  const OutputFiles& output_files_;
+  bool has_started_truncation_ = false;
+  std::optional<std::string> truncation_error_;  // once it has ended; empty after a success
+  std::set<JobId> jobs_awaiting_truncation_;
   uint64_t output_frame_count_ = 0;
   Submitter submitter_;
   net::FrameStream launcher_;
   Timer heartbeat_timer_;
 };
 
-RootRelay::RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, bool holds_jobs,
-                     os::FileDescriptor socket)
-    : is_acceptance_pending_(holds_jobs),
+RootRelay::RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options,
+                     const OutputFiles& output_files, os::FileDescriptor socket)
+    : tree_(tree),
+      output_files_(output_files),
       submitter_(tree.get_scheduler(), tree.get_connection(), options,
-                 {.on_frame = std::bind_front(&RootRelay::forward_to_launcher, this),
-                  .on_committed = [this] { handle_commit(); }}),
+                 {.on_frame = std::bind_front(&RootRelay::forward_to_launcher, this)}),
       launcher_(tree.get_context(), std::move(socket),
                 {.on_frame = std::bind_front(&RootRelay::forward_to_root, this),
                  .on_closed = [] { ::_exit(0); }}),
       heartbeat_timer_(tree.get_scheduler()) {
-  submitter_.set_jobs_held(holds_jobs);
   send_heartbeat();
 }
 
-void RootRelay::handle_commit() {
-  if (std::exchange(is_acceptance_pending_, false)) {
-    launcher_.send_frame(make_frame(wire::SubmissionAcceptedT{}));
+// A slow file system must not delay the heartbeats.
+void RootRelay::start_truncation() {
+  if (std::exchange(has_started_truncation_, true)) return;
+  std::thread([this] {
+    std::string error_text;
+    try {
+      output_files_.truncate_files();
+    } catch (const std::system_error& error) {
+      error_text = error.what();
+    }
+    asio::post(tree_.get_context(), [this, error_text] {
+      truncation_error_ = error_text;
+      answer_truncation_requests();
+    });
+  }).detach();
+}
+
+void RootRelay::answer_truncation_requests() {
+  if (!truncation_error_) return;
+  for (const JobId job_id : std::exchange(jobs_awaiting_truncation_, {})) {
+    if (truncation_error_->empty()) {
+      tree_.get_connection().send_frame(make_frame(wire::OutputTruncatedT{.job_id = job_id}));
+    } else {
+      submitter_.send_request(make_frame(wire::AbortJobT{
+          .job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = *truncation_error_}));
+    }
   }
 }
 
 void RootRelay::forward_to_root(const Frame& frame) {
-  if (frame.type == kFrameType<wire::ReleaseJobs>) {
-    submitter_.set_jobs_held(false);
-    return;
-  }
   if (const auto* written = get_header<wire::OutputWritten>(frame)) {
     if (written->frame_count() == output_frame_count_) submitter_.set_output_paused(false);
     return;
@@ -71,6 +96,12 @@ void RootRelay::forward_to_root(const Frame& frame) {
 }
 
 void RootRelay::forward_to_launcher(const Frame& frame) {
+  if (const auto* request = get_header<wire::TruncationRequest>(frame)) {
+    jobs_awaiting_truncation_.insert(request->job_id());
+    start_truncation();
+    answer_truncation_requests();
+    return;
+  }
   launcher_.send_frame(frame);
   if (frame.type != kFrameType<wire::RankOutput>) return;
   // A job's result follows its receipts, and so any error of the launcher's writes.
@@ -88,7 +119,8 @@ void RootRelay::send_heartbeat() {
 
 }  // namespace
 
-ForkedRoot fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options, bool holds_jobs) {
+ForkedRoot fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options,
+                           const OutputFiles& output_files) {
   auto [launcher_socket, relay_socket] = os::create_socket_pair();
   const pid_t pid = os::check_result(::fork(), "cannot fork the relay to the root");
   if (pid != 0) return {pid, std::move(launcher_socket)};
@@ -99,7 +131,7 @@ ForkedRoot fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options
     ::dup2(null_device.get(), STDIN_FILENO);
     ::dup2(null_device.get(), STDOUT_FILENO);
     tree.get_context().notify_fork(asio::execution_context::fork_child);
-    const RootRelay relay(tree, options, holds_jobs, std::move(relay_socket));
+    RootRelay relay(tree, options, output_files, std::move(relay_socket));
     tree.get_context().run();
   } catch (const std::exception& error) {
     print_diagnostic("banyan: the relay to the root: {}\n", os::describe_exception(error));

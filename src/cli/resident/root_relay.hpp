@@ -6,12 +6,15 @@
 
 #include "cli/launch/root_process.hpp"
 #include "cli/resident/tree_client.hpp"
+#include "cli/stdio/output_files.hpp"
 
 namespace banyan::cli {
 
 // The relay takes over the connection of `tree`, which the caller must not use again. The caller
 // must have blocked all signals.
-// With holds_jobs, it sends SubmissionAccepted, and submits no job before ReleaseJobs.
-ForkedRoot fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options, bool holds_jobs);
+// The relay truncates output_files when the first job is about to start, because the launcher may
+// be stopped.
+ForkedRoot fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options,
+                           const OutputFiles& output_files);
 
 }  // namespace banyan::cli

@@ -61,18 +61,6 @@ std::vector<uint32_t> get_live_slot_counts(const wire::TreeDescriptionT& tree,
   return slot_counts;
 }
 
-// If not, the root refuses every job for its size.
-bool can_hold_any_job(const wire::TreeDescriptionT& tree, const LaunchPlan& plan,
-                      const wire::SubmitOptionsT& options) {
-  const auto slot_counts =
-      get_live_slot_counts(tree, find_host_nodes(tree, options.excluded_hosts));
-  return std::ranges::any_of(plan.jobs, [&](const JobPlan& job) {
-    const JobMap shape = JobMap::from_blocks(job.spec.map).value();
-    return allocate_slots(shape, slot_counts, options.reshape_run_size) ||
-           reshape_map(shape, slot_counts, options.reshape_run_size, options.keeps_node_count);
-  });
-}
-
 bool is_stdout_full() {
   pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
   return ::poll(&output, 1, 0) <= 0 && (::fcntl(STDOUT_FILENO, F_GETFL) & O_ACCMODE) != O_RDONLY;
@@ -172,9 +160,8 @@ wire::SubmitOptionsT make_submit_options(const RunRequest& request, const Launch
 
 RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::SubmitOptionsT& options) {
   set_signals_blocked(true);
-  const bool truncates_files =
-      !plan.output_files.empty() && can_hold_any_job(tree.get_description(), plan, options);
-  ForkedRoot relay = fork_root_relay(tree, options, /*holds_jobs=*/truncates_files);
+  for (JobPlan& job : plan.jobs) job.spec.awaits_truncation = !plan.output_files.empty();
+  ForkedRoot relay = fork_root_relay(tree, options, plan.output_files);
   const wire::TreeDescriptionT& description = tree.get_description();
   const IndexSet replaced_nodes = IndexSet::from_wire(description.replaced_nodes);
   std::vector<std::string> current_hosts;

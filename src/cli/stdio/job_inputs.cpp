@@ -70,7 +70,7 @@ void JobInputs::open_source() {
   forwarder_.emplace(
       context_,
       [this, job_id = readers_.begin()->first](Bytes data) {
-        is_streamed_ ? callbacks_.send_input(job_id, std::move(data)) : copy_input(data);
+        is_streamed_ ? send_input(job_id, std::move(data)) : copy_input(data);
       },
       [this](int error_number) { fail_input(std::generic_category().message(error_number)); });
 }
@@ -103,7 +103,7 @@ void JobInputs::copy_input(const Bytes& data) {
   } catch (const std::system_error& error) {
     fail_input(fmt::format("cannot keep a copy for the members in TMPDIR: {}", error.what()));
   }
-  has_copy_ended_ = data.empty() || has_failed_;
+  has_copy_ended_ = data.empty() || failure_cause_;
   for (auto& [job_id, reader] : readers_) send_chunks(job_id, reader);
 }
 
@@ -129,12 +129,12 @@ void JobInputs::send_chunks(JobId job_id, Reader& reader) {
     } else if (!has_copy_ended_) {
       return;
     }
-    if (size < 0) fail_input(std::generic_category().message(errno));
+    if (size < 0) callbacks_.on_error(job_id, std::generic_category().message(errno));
     chunk.resize(std::max<ssize_t>(size, 0));
     reader.is_active = !chunk.empty();
     reader.offset += chunk.size();
     reader.unacknowledged_bytes += chunk.size();
-    callbacks_.send_input(job_id, Bytes::copy_from(chunk));
+    send_input(job_id, Bytes::copy_from(chunk));
     if (forwarder_ && reader.offset > requested_bytes_) {
       forwarder_->acknowledge_bytes(reader.offset - std::exchange(requested_bytes_, reader.offset));
     }
@@ -142,7 +142,12 @@ void JobInputs::send_chunks(JobId job_id, Reader& reader) {
 }
 
 void JobInputs::fail_input(const std::string& cause) {
-  if (!std::exchange(has_failed_, true)) callbacks_.on_error(cause);
+  if (!failure_cause_) failure_cause_ = cause;
+}
+
+void JobInputs::send_input(JobId job_id, Bytes data) const {
+  if (data.empty() && failure_cause_) callbacks_.on_error(job_id, *failure_cause_);
+  callbacks_.send_input(job_id, std::move(data));
 }
 
 }  // namespace banyan::cli

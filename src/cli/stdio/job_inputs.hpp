@@ -21,8 +21,8 @@ class JobInputs {
   struct Callbacks {
     // Empty `data` ends the job's input.
     std::function<void(JobId, Bytes data)> send_input;
-    // At most once. The input of every job then ends early.
-    std::function<void(const std::string& cause)> on_error;
+    // Precedes the end of each input that an error has cut short.
+    std::function<void(JobId, const std::string& cause)> on_error;
   };
 
   // `context` must not run after the destruction.
@@ -45,6 +45,7 @@ class JobInputs {
   void copy_input(const Bytes& data);
   void trim_copy();
   void send_chunks(JobId job_id, Reader& reader);
+  void send_input(JobId job_id, Bytes data) const;
   void fail_input(const std::string& cause);
 
   asio::io_context& context_;
@@ -57,7 +58,7 @@ class JobInputs {
   uint64_t copied_bytes_ = 0;
   uint64_t requested_bytes_ = 0;  // the highest offset of any reader
   bool has_copy_ended_ = false;
-  bool has_failed_ = false;
+  std::optional<std::string> failure_cause_;  // of the forwarded input
 };
 
 }  // namespace banyan::cli

@@ -163,7 +163,9 @@ void OutputFiles::add_job(const JobPlan& job, const LineOptions& options,
     std::shared_ptr<File>& file = files_by_path_[path];
     if (!file) file = std::make_shared<File>(path, options, time_limit);
     file->job_ids.insert(job.spec.job_id);
+    // The relay to a resident root has another stdout.
     file->keeps_content |=
+        is_standard_stream(file->descriptor.get()) ||
         std::ranges::count(job.spec.appended_paths, escape_placeholders(path)) != 0;
     files_[{job.spec.job_id, stream}] = file;
   }

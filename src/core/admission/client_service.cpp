@@ -140,6 +140,9 @@ void ClientService::add_job_handlers() {
                                                         const wire::SuspendSubmission& request) {
     queue_.set_submission_suspended(links_.get_client(link).submission_id, request.is_suspended());
   });
+  requests_.add_handler<wire::OutputTruncated>([this](LinkId, const wire::OutputTruncated& answer) {
+    queue_.confirm_truncation(answer.job_id());
+  });
   requests_.add_handler<wire::RankInput>(
       [this](LinkId, const wire::RankInput& input, const Frame& frame) {
         queue_.send_input(input.job_id(), frame);

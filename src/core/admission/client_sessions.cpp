@@ -166,7 +166,7 @@ void ClientSessions::abandon_jobs(SubmissionId submission_id) {
   const JobLedger::Submission* submission = queue_.get_ledger().find_submission(submission_id);
   if (std::exchange(session.is_abandoned, true) || submission == nullptr) return;
   for (const JobId job_id : submission->job_ids) {
-    queue_.discard_output(job_id);
+    queue_.discard_output(job_id, /*is_blocked=*/false);
     queue_.abort_job_throttled({.job_id = job_id,
                                 .exit_status = kLaunchFailureStatus,
                                 .reason = "the launcher was lost: " + session.absence_cause,
@@ -188,7 +188,7 @@ void ClientSessions::check_sessions() {
     session.stall_count = is_output_pending(submission_id) ? session.stall_count + 1 : 0;
     if (session.link != 0 && session.stall_count >= kMaxStallCount) {
       for (const JobId job_id : std::exchange(session.killed_jobs, {})) {
-        queue_.discard_output(job_id);
+        queue_.discard_output(job_id, /*is_blocked=*/true);
       }
     }
     if (get_silence_count(session) == kRecordedAbsenceCount) save_absence(submission_id);

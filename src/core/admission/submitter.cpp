@@ -112,13 +112,7 @@ void Submitter::submit_request(Request request) {
   uncommitted_requests_.push_back(std::move(request));
 }
 
-void Submitter::set_jobs_held(bool is_held) {
-  are_jobs_held_ = is_held;
-  if (submit_next_jobs()) request_commit();
-}
-
 bool Submitter::submit_next_jobs() {
-  if (are_jobs_held_) return false;
   const size_t previous_bytes = unconfirmed_spec_bytes_;
   for (; !unsent_specs_.empty() && unconfirmed_spec_bytes_ < kMaxUnconfirmedSpecBytes;
        unsent_specs_.pop_front()) {
@@ -155,7 +149,7 @@ void Submitter::send_input(JobId job_id, const Bytes& data) {
 void Submitter::request_commit() {
   connection_.send_frame(make_frame(
       wire::CommitRequestT{.request_count = committed_request_count_ + uncommitted_requests_.size(),
-                           .has_more = !unsent_specs_.empty() && !are_jobs_held_}));
+                           .has_more = !unsent_specs_.empty()}));
 }
 
 void Submitter::handle_commit(const wire::RequestsCommittedT& answer) {

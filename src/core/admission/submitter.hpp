@@ -39,8 +39,6 @@ class Submitter {
   void send_request(const Frame& frame);
   // on_committed follows, even without a request. send_request implies it.
   void request_commit();
-  // While held, no JobSpec is sent, and on_committed means that the queue has room for the jobs.
-  void set_jobs_held(bool is_held);
   bool has_failed() const { return failure_.has_value(); }
   const std::optional<std::string>& get_failure() const { return failure_; }
   // While paused, no output is acknowledged, which delays the results of its jobs, and stops their
@@ -96,7 +94,6 @@ class Submitter {
   uint64_t acknowledged_frame_count_ = 0;  // of those
   std::map<std::pair<JobId, NodeIndex>, uint64_t> unacknowledged_sequences_;
   bool is_output_paused_ = false;
-  bool are_jobs_held_ = false;
   Timer commit_timer_;
   Timer receipt_timer_;
 };

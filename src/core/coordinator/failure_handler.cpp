@@ -248,12 +248,13 @@ void FailureHandler::handle_time_limit(JobRun& run) {
 void FailureHandler::abort_job(const wire::AbortJobT& request) {
   JobRun* run = runs_.find_run(request.job_id);
   if (run == nullptr) return;
-  terminator_.limit_core_dumps(*run);
+  const bool ends_ranks = !request.lets_ranks_finish || run->phase < RunPhase::kRunning;
+  if (ends_ranks) terminator_.limit_core_dumps(*run);
   add_root_failure(*run, {.kind = wire::FailureKind::Request,
                           .exit_status = request.exit_status,
                           .text = request.reason,
                           .ends_job = true});
-  terminator_.end_job(*run, request.signal_number);
+  if (ends_ranks) terminator_.end_job(*run, request.signal_number);
 }
 
 }  // namespace banyan

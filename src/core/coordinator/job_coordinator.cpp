@@ -90,6 +90,11 @@ void JobCoordinator::add_vote_handlers() {
 void JobCoordinator::start_ranks(JobId job_id, TimePoint prepared_time) {
   JobRun* run = runs_.find_run(job_id);
   if (run == nullptr || !run->awaits_prepared_vote() || !run->failures.empty()) return;
+  if (run->job.spec.awaits_truncation && !is_spawned(run->job.spec) && !run->is_output_truncated) {
+    run->truncation_request_time = prepared_time;
+    request_truncation(*run);
+    return;
+  }
   run->phase = RunPhase::kStarting;
   run->deadline_timer.start_unless_pending(
       run->launch_timeout, [this, run] { failure_handler_.handle_launch_timeout(*run); });
@@ -104,6 +109,21 @@ void JobCoordinator::start_ranks(JobId job_id, TimePoint prepared_time) {
   run->sync_points.start_series(run->preparation_time);
   if (!std::exchange(has_prepared_job_, true)) ports_.on_job_prepared();
   launcher_.report_phase(job_id, wire::Phase::Prepared);
+}
+
+// The launcher may have no link at the moment.
+void JobCoordinator::request_truncation(JobRun& run) {
+  constexpr std::chrono::milliseconds kRepeatInterval{250};
+  if (!run.awaits_prepared_vote() || !run.failures.empty()) return;
+  run.truncation_timer.start(kRepeatInterval, [this, &run] { request_truncation(run); });
+  ports_.send_to_launcher(run.job.id, make_frame(wire::TruncationRequestT{.job_id = run.job.id}));
+}
+
+void JobCoordinator::confirm_truncation(JobId job_id) {
+  JobRun* run = runs_.find_run(job_id);
+  if (run == nullptr || std::exchange(run->is_output_truncated, true)) return;
+  run->truncation_timer.cancel();
+  if (run->truncation_request_time) start_ranks(job_id, *run->truncation_request_time);
 }
 
 void JobCoordinator::add_report_handlers() {

@@ -27,6 +27,7 @@ class JobCoordinator {
   // `frame` is a RankInput.
   void send_input(JobId job_id, const Frame& frame);
   void abort_job(const wire::AbortJobT& request) { failure_handler_.abort_job(request); }
+  void confirm_truncation(JobId job_id);
   void confirm_exit(NodeIndex node) { terminator_.confirm_exit(node); }
   // `time` is on this root's clock.
   wire::FailureTime make_failure_time(TimePoint time) const;
@@ -55,6 +56,7 @@ class JobCoordinator {
   JobRun& add_run(const Job& job, Duration launch_timeout, Duration age);
   void announce_spec(const JobRun& run, const wire::JobSpecT& spec);
   void start_ranks(JobId job_id, TimePoint prepared_time);
+  void request_truncation(JobRun& run);
   void restore_job(const wire::JobRecordT& record, Duration age);
 
   ControlTree& tree_;

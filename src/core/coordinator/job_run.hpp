@@ -34,7 +34,8 @@ struct JobRun {
         time_limit_timer(scheduler),
         warning_timer(scheduler),
         slow_end_timer(scheduler),
-        child_timer(scheduler) {}
+        child_timer(scheduler),
+        truncation_timer(scheduler) {}
 
   // A new root cannot tell whether a job on one node has started (run_records.hpp).
   bool awaits_prepared_vote() const {
@@ -96,6 +97,10 @@ struct JobRun {
   Timer slow_end_timer;
   JobFamily family;
   Timer child_timer;  // after a child has finished
+  // With JobSpec.awaits_truncation. The time of the JobPrepared vote, while the start waits.
+  std::optional<TimePoint> truncation_request_time;
+  bool is_output_truncated = false;
+  Timer truncation_timer;
 };
 
 inline void announce_to_run(ControlTree& tree, const JobRun& run, const Frame& frame) {

@@ -39,15 +39,17 @@ void OutputControl::resend_output(JobId job_id) {
   }
 }
 
-void OutputControl::discard_output(JobId job_id) {
+void OutputControl::discard_output(JobId job_id, bool is_blocked) {
   JobRun* run = runs_.find_run(job_id);
   if (run == nullptr || std::exchange(run->is_output_discarded, true)) return;
   announce_to_run(tree_, *run, make_frame(wire::DiscardOutputT{.job_id = job_id}));
-  launcher_.add_warning(*run, "the job was ended while its output was blocked; discarding the rest",
-                        {});
-  launcher_.send_warnings(*run);
+  if (is_blocked) {
+    launcher_.add_warning(
+        *run, "the job was ended while its output was blocked; discarding the rest", {});
+    launcher_.send_warnings(*run);
+  }
   for (const JobRun* child : runs_.list_children(*run)) {
-    if (is_spawned(child->job.spec)) discard_output(child->job.id);
+    if (is_spawned(child->job.spec)) discard_output(child->job.id, is_blocked);
   }
 }
 

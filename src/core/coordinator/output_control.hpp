@@ -21,7 +21,8 @@ class OutputControl {
   // These three are for jobs with an output window.
   void acknowledge_output(std::span<const wire::OutputPosition> positions);
   void resend_output(JobId job_id);
-  void discard_output(JobId job_id);
+  // Without is_blocked the launcher is gone, which the job's result says.
+  void discard_output(JobId job_id, bool is_blocked);
 
  private:
   ControlTree& tree_;

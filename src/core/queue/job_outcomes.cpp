@@ -53,9 +53,15 @@ void JobOutcomes::interrupt_job(wire::AbortJobT request) {
   context_.root->jobs.abort_job(request);
 }
 
-void JobOutcomes::discard_output(JobId job_id) const {
+void JobOutcomes::discard_output(JobId job_id, bool is_blocked) const {
   if (const auto run_id = context_.jobs.find_run_id(job_id)) {
-    context_.root->jobs.get_output_control().discard_output(*run_id);
+    context_.root->jobs.get_output_control().discard_output(*run_id, is_blocked);
+  }
+}
+
+void JobOutcomes::confirm_truncation(JobId job_id) const {
+  if (const auto run_id = context_.jobs.find_run_id(job_id)) {
+    context_.root->jobs.confirm_truncation(*run_id);
   }
 }
 
@@ -77,7 +83,7 @@ void JobOutcomes::close_reservation(QueuedJob& job) {
   if (!job.reservation || std::exchange(job.reservation->is_closed, true)) return;
   // Their launchers were descendants of the script, so nothing consumes their output.
   for (const JobId step_id : std::exchange(job.reservation->step_ids, {})) {
-    discard_output(step_id);
+    discard_output(step_id, /*is_blocked=*/false);
     abort_job({.job_id = step_id,
                .exit_status = kLaunchFailureStatus,
                .reason = kEndedReservationReason,

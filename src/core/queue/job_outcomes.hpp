@@ -26,7 +26,8 @@ class JobOutcomes {
   void abort_job_throttled(wire::AbortJobT request);
   // Ends the job's run, if it has one, as a failed attempt. A run without ranks does not count.
   void interrupt_job(wire::AbortJobT request);
-  void discard_output(JobId job_id) const;
+  void discard_output(JobId job_id, bool is_blocked) const;
+  void confirm_truncation(JobId job_id) const;
   // It ends a waiting job. The JobCoordinator ends a run.
   void start_time_limit(QueuedJob& job);
   // Ends the steps, and refuses later ones.

@@ -395,7 +395,7 @@ void JobQueue::route_frame(JobId run_id, const Frame& frame) {
   context_.ports.send_to_submitter(
       job->entry.submission_id, job->entry.job_id,
       translate_frame<wire::RankOutputT, wire::PhaseEndedT, wire::WarningT, wire::NodeSpanT,
-                      wire::JobFailedT>(frame, job->entry));
+                      wire::JobFailedT, wire::TruncationRequestT>(frame, job->entry));
 }
 
 void JobQueue::update_nodes(ResidentNodes nodes) {

@@ -61,7 +61,10 @@ class JobQueue {
   void interrupt_job(wire::AbortJobT request) { outcomes_.interrupt_job(std::move(request)); }
   bool signal_job(wire::SignalJobT request) { return signals_.signal_job(request); }
   void send_input(JobId job_id, const Frame& frame) { input_.send_input(job_id, frame); }
-  void discard_output(JobId job_id) { outcomes_.discard_output(job_id); }
+  void discard_output(JobId job_id, bool is_blocked) {
+    outcomes_.discard_output(job_id, is_blocked);
+  }
+  void confirm_truncation(JobId job_id) { outcomes_.confirm_truncation(job_id); }
   void set_submission_suspended(SubmissionId submission_id, bool is_suspended) {
     signals_.set_submission_suspended(submission_id, is_suspended);
   }

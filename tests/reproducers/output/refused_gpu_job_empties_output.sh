@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A resident tree refuses a job that needs more GPUs than it has, but the previous run's output file is emptied.
 # CONTROL=1 asks for too many slots instead.
 . "$(dirname "$0")/../support/site.sh"

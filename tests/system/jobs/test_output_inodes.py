@@ -1,7 +1,10 @@
 """A run writes new inodes, and removes only what belongs to it alone."""
 
+import os
+import struct
+
 import pytest
-from harness import ResidentTree
+from harness import ResidentTree, wait_until
 
 
 def test_open_file_of_an_earlier_run_does_not_reach_the_rerun(banyan, tmp_path):
@@ -67,3 +70,44 @@ def test_file_that_its_rank_removes_stays_removed(banyan, tmp_path, removed_path
     command = ["sh", "-c", f"rm -r {removed_path}; echo removed"]
     banyan.run_job("-n", 1, "--output", "run/log.%t", *command, cwd=tmp_path).assert_success()
     assert not (tmp_path / removed_path).exists()
+
+
+ACCESS_ACL = "system.posix_acl_access"
+# user::rw-, user:61292:r--, group::---, mask::r--, other::---
+ACL_ENTRIES = [(1, 6, -1), (2, 4, 61292), (4, 0, -1), (16, 4, -1), (32, 0, -1)]
+ACL = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in ACL_ENTRIES)
+
+
+def test_replacement_has_only_the_acl_of_the_old_file(banyan, tmp_path):
+    paths = [tmp_path / "log.0", tmp_path / "log.1"]
+    for path in paths:
+        path.touch(0o640)
+    os.setxattr(paths[0], ACCESS_ACL, ACL)
+    os.setxattr(tmp_path, "system.posix_acl_default", ACL)
+    banyan.run_job("-n", 2, "--output", "log.%t", "true", cwd=tmp_path).assert_success()
+    assert os.getxattr(paths[0], ACCESS_ACL) == ACL
+    assert ACCESS_ACL not in os.listxattr(paths[1])
+    assert paths[1].stat().st_mode & 0o777 == 0o640
+
+
+@pytest.mark.parametrize("is_dependency_killed", [False, True])
+def test_queued_job_truncates_its_file_only_at_its_start(banyan, tmp_path, is_dependency_killed):
+    path = tmp_path / "log"
+    path.write_text("earlier\n")
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1, "--ppn", 1) as tree:
+        job_id = tree.start_detached_job("sh", "-c", "until [ -e gate ]; do sleep 0.02; done")
+        script = "test ! -s log && echo later && touch finished"
+        job = tree.start_command("run", "--after", job_id, "--output", "log", "sh", "-c", script)
+        wait_until(lambda: len(tree.list_jobs()) == 2, "the dependent job is queued")
+        assert path.read_text() == "earlier\n"
+        if is_dependency_killed:
+            tree.run_command("kill", job_id).assert_success()
+            assert job.wait_for_exit().exit_status == 125
+        else:
+            # The start does not depend on the launcher.
+            job.find_launcher().suspend()
+            (tmp_path / "gate").touch()
+            wait_until((tmp_path / "finished").exists, "the dependent job has run")
+            job.find_launcher().resume()
+            job.wait_for_exit().assert_success()
+    assert path.read_text() == ("earlier\n" if is_dependency_killed else "later\n")

@@ -208,3 +208,10 @@ def test_dry_run_shows_the_reserved_slots(banyan):
 def test_step_without_its_member_names_the_variable(banyan, tmp_path):
     result = banyan.run_job("true", environment={"BANYAN_RESERVATION": str(tmp_path / "missing")})
     result.assert_failure(125, "cannot start a step", "BANYAN_RESERVATION")
+
+
+def test_step_that_ends_with_its_script_has_no_warning(tree, tmp_path):
+    step = f"{BANYAN} run -n 1 sh -c 'touch started; sleep 600' >/dev/null 2>&1"
+    script = f"{step} & until [ -e started ]; do sleep 0.02; done; kill -KILL $!"
+    tree.run_command("run", "--reserve", 1, "sh", "-c", script).assert_success()
+    assert "output was blocked" not in tree.run_command("log").assert_success().stdout

@@ -25,7 +25,7 @@ from banyan._arguments import (
     encode_timeout,
     take_ranks,
 )
-from banyan._calls import Call, resume_call, take_interrupted_call
+from banyan._calls import Call, resume_call, take_interrupted_call, wrap_event_descriptor
 from banyan._errors import BanyanError as BanyanError
 from banyan._errors import DisconnectedError as DisconnectedError
 from banyan._errors import InvalidArgumentError as InvalidArgumentError
@@ -258,4 +258,4 @@ def get_event_fd() -> int:
     descriptor: int = library.banyan_get_event_fd()
     if descriptor < 0:
         raise BanyanError("banyan_get_event_fd failed")
-    return descriptor
+    return wrap_event_descriptor(descriptor)

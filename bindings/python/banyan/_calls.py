@@ -4,6 +4,9 @@ Signals do not interrupt libbanyan, so Python runs a pending handler right after
 consumed its result. If the handler raises, the call is kept, and a later one reports its result.
 """
 
+import contextlib
+import os
+import select
 from collections.abc import Callable
 from ctypes import byref, string_at
 from itertools import starmap
@@ -17,6 +20,41 @@ from banyan._native import OK_STATUS, RANKS_LOST_STATUS, library
 
 _Result = TypeVar("_Result")
 _interrupted_calls: list["Call"] = []  # oldest first
+
+
+class _EventDescriptor:
+    """Is readable while libbanyan's descriptor is, or an interrupted call has a result."""
+
+    def __init__(self, library_descriptor: int) -> None:
+        self._read_end, self._write_end = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        self.epoll = select.epoll()
+        self.epoll.register(library_descriptor, select.EPOLLIN)
+        self.epoll.register(self._read_end, select.EPOLLIN)
+
+    def update_state(self) -> None:
+        """Repeats itself if another thread has changed the list meanwhile."""
+        has_result = None
+        while has_result != bool(_interrupted_calls):
+            with contextlib.suppress(BlockingIOError):
+                os.read(self._read_end, select.PIPE_BUF)
+            has_result = bool(_interrupted_calls)
+            if has_result:
+                os.write(self._write_end, b"\0")
+
+
+_event_descriptors: dict[int, _EventDescriptor] = {}  # by libbanyan's, of which there is one
+
+
+def _update_event_descriptor() -> None:
+    for descriptor in list(_event_descriptors.values()):
+        descriptor.update_state()
+
+
+def wrap_event_descriptor(library_descriptor: int) -> int:
+    if library_descriptor not in _event_descriptors:
+        _event_descriptors.setdefault(library_descriptor, _EventDescriptor(library_descriptor))
+        _update_event_descriptor()
+    return _event_descriptors[library_descriptor].epoll.fileno()
 
 
 class Call:
@@ -39,6 +77,7 @@ class Call:
     def discard_call(self) -> None:
         if self in _interrupted_calls:
             _interrupted_calls.remove(self)
+            _update_event_descriptor()
 
     def get_status(self) -> int:
         return self._statuses[0]
@@ -66,6 +105,7 @@ class Call:
                 # A resumed call was the oldest that matched.
                 _interrupted_calls.insert(0 if self._claims else len(_interrupted_calls), self)
             self._claims.clear()
+            _update_event_descriptor()
             raise
         if error is not None:
             raise error

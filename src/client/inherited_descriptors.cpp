@@ -13,20 +13,41 @@
 namespace banyan::client {
 namespace {
 
-os::FileDescriptor adopt_descriptor(int descriptor) {
-  fcntl(descriptor, F_SETFD, FD_CLOEXEC);
-  return os::FileDescriptor(descriptor);
-}
-
-os::FileDescriptor adopt_optional_descriptor(const char* variable_name) {
+os::FileDescriptor adopt_descriptor(const char* variable_name) {
   const auto descriptor = parse_variable<int>(variable_name);
-  return descriptor ? adopt_descriptor(*descriptor) : os::FileDescriptor();
+  if (!descriptor) return {};
+  fcntl(*descriptor, F_SETFD, FD_CLOEXEC);
+  return os::FileDescriptor(*descriptor);
 }
 
-bool is_memory_file(int descriptor) {
-  struct stat status {};
-  return fcntl(descriptor, F_GET_SEALS) >= 0 && fstat(descriptor, &status) == 0 &&
-         status.st_nlink == 0;
+// A wrapper may have closed some descriptors, as tcsh keeps only the sockets, and have reused their
+// numbers.
+bool has_all_descriptors() {
+  const char* inodes = std::getenv(kSessionInodeVariable);
+  if (inodes == nullptr) return false;
+  for (const std::string_view name : kDescriptorVariables) {
+    const auto descriptor = parse_variable<int>(name.data());  // NOLINT(*-stringview-data-usage)
+    if (!descriptor && (name == kResultPageVariable || name == kMailboxDescriptorVariable)) continue;
+    struct stat status {};
+    if (!descriptor || fstat(*descriptor, &status) != 0) return false;
+    const bool has_type = name == kSessionSocketVariable || name == kEventSocketVariable
+                              ? S_ISSOCK(status.st_mode)
+                              : status.st_nlink == 0 && fcntl(*descriptor, F_GET_SEALS) >= 0;
+    if (!has_type || (*inodes != 0 && status.st_ino != parse_integer<ino_t>(inodes))) return false;
+    inodes += std::strcspn(inodes, ":");
+    if (*inodes == ':') ++inodes;
+  }
+  return true;
+}
+
+// All processes that inherited the socket share its status flags, so O_NONBLOCK records the claim: a
+// second program under one wrapper script cannot disturb the first one's session. A record lock
+// belongs to one process, and so excludes a concurrent claim.
+bool claim_socket(int socket) {
+  struct flock lock{.l_type = F_WRLCK};
+  if (fcntl(socket, F_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES)) return false;
+  const int flags = fcntl(socket, F_GETFL);
+  return (flags & O_NONBLOCK) == 0 && fcntl(socket, F_SETFL, flags | O_NONBLOCK) == 0;
 }
 
 // Sends `text` to the address in `token`, and returns the stream of the response.
@@ -86,27 +107,12 @@ bool request_abort(uint8_t exit_code, std::string_view message) {
 }
 
 std::optional<InheritedDescriptors> claim_inherited_descriptors() {
-  const auto session_socket = parse_variable<int>(kSessionSocketVariable);
-  const auto event_socket = parse_variable<int>(kEventSocketVariable);
-  const auto store = parse_variable<int>(kStoreDescriptorVariable);
-  // A wrapper may have closed only some, as tcsh keeps the sockets, and have reused their numbers.
-  const auto result_page = parse_variable<int>(kResultPageVariable);
-  struct stat status {};
-  if (!session_socket || !event_socket || !store || fstat(*session_socket, &status) != 0 ||
-      !S_ISSOCK(status.st_mode) || status.st_ino != parse_variable<ino_t>(kSessionInodeVariable) ||
-      (result_page && !is_memory_file(*result_page))) {
-    return request_descriptors();
-  }
-  // All processes that inherited the socket share its status flags, so O_NONBLOCK records the
-  // claim: a second program under one wrapper script cannot disturb the first one's session.
-  const int flags = fcntl(*session_socket, F_GETFL);
-  if ((flags & O_NONBLOCK) != 0 || fcntl(*session_socket, F_SETFL, flags | O_NONBLOCK) != 0) {
-    return std::nullopt;
-  }
-  return InheritedDescriptors{adopt_descriptor(*session_socket), adopt_descriptor(*event_socket),
-                              adopt_descriptor(*store),
-                              adopt_optional_descriptor(kResultPageVariable),
-                              adopt_optional_descriptor(kMailboxDescriptorVariable)};
+  if (!has_all_descriptors()) return request_descriptors();
+  if (!claim_socket(*parse_variable<int>(kSessionSocketVariable))) return std::nullopt;
+  return InheritedDescriptors{
+      adopt_descriptor(kSessionSocketVariable), adopt_descriptor(kEventSocketVariable),
+      adopt_descriptor(kStoreDescriptorVariable), adopt_descriptor(kResultPageVariable),
+      adopt_descriptor(kMailboxDescriptorVariable)};
 }
 
 }  // namespace banyan::client

@@ -1,6 +1,7 @@
 // The constants of the protocol in rank.fbs.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -26,8 +27,12 @@ inline constexpr const char* kStoreDescriptorVariable = "BANYAN_STORE_FD";
 inline constexpr const char* kResultPageVariable = "BANYAN_RESULT_FD";
 // Only in a job that has a FetchMailbox.
 inline constexpr const char* kMailboxDescriptorVariable = "BANYAN_MAILBOX_FD";
-// The inode number of the session socket. A descendant of a rank may inherit the variables above
-// while those descriptor numbers refer to unrelated files.
+inline constexpr std::array kDescriptorVariables{kSessionSocketVariable, kEventSocketVariable,
+                                                 kStoreDescriptorVariable, kResultPageVariable,
+                                                 kMailboxDescriptorVariable};
+// The inode numbers of those descriptors, separated by colons. A descendant of a rank may inherit the
+// variables above while their numbers refer to unrelated files. Up to 0.4.0 a daemon gives only the
+// first number, and a library ignores the rest.
 inline constexpr const char* kSessionInodeVariable = "BANYAN_SESSION_INODE";
 
 // For a process whose wrapper has closed those descriptors: ADDRESS:SECRET. It sends that text,

@@ -1,18 +1,11 @@
 #include "daemon/ranks/rank_front_end.hpp"
 
-#include <fmt/format.h>
-
 #include "os/io/io.hpp"
 
 namespace banyan {
 
-os::FileDescriptor RankInheritance::add_socket(const char* variable_name,
-                                               const char* inode_variable_name) {
+os::FileDescriptor RankInheritance::add_socket(const char* variable_name) {
   auto [daemon_end, rank_end] = os::create_socket_pair();
-  if (inode_variable_name != nullptr) {
-    environment.push_back(
-        fmt::format("{}={}", inode_variable_name, os::get_inode_number(rank_end.get())));
-  }
   descriptors.push_back({variable_name, std::make_shared<os::FileDescriptor>(std::move(rank_end))});
   return std::move(daemon_end);
 }

@@ -20,10 +20,8 @@ struct RankInheritance {
     std::shared_ptr<const os::FileDescriptor> descriptor;
   };
 
-  // Passes a stream socket to the rank, and returns its peer. The optional inode_variable_name is
-  // set to the inode number of the rank's end. Throws std::system_error.
-  os::FileDescriptor add_socket(const char* variable_name,
-                                const char* inode_variable_name = nullptr);
+  // Passes a stream socket to the rank, and returns its peer. Throws std::system_error.
+  os::FileDescriptor add_socket(const char* variable_name);
 
   // For the front ends: the CPUs of all local ranks, by local rank; empty if they are not bound.
   std::span<const std::vector<uint32_t>> cpu_masks;

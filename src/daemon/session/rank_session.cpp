@@ -22,6 +22,19 @@ constexpr size_t kMaxOutboxBytes = size_t{32} << 20;
 constexpr size_t kMaxPendingCompletionCount = 2 * kMaxPendingRequestCount;
 constexpr Duration kPartialMessageDelay = std::chrono::milliseconds(5);
 
+std::string make_inode_variable(const RankInheritance& inheritance) {
+  std::string variable = kSessionInodeVariable;
+  char separator = '=';
+  for (const char* name : kDescriptorVariables) {
+    const auto entry =
+        std::ranges::find(inheritance.descriptors, name, &RankInheritance::Descriptor::variable_name);
+    if (entry == inheritance.descriptors.end()) break;  // only the last one is optional
+    variable += std::exchange(separator, ':');
+    variable += std::to_string(os::get_inode_number(entry->descriptor->get()));
+  }
+  return variable;
+}
+
 }  // namespace
 
 RankSession::Context::Context(asio::io_context& io_context, Node& node)
@@ -43,6 +56,7 @@ RankSession::Context::Context(asio::io_context& io_context, Node& node)
 
 void RankSession::open_sockets(RankInheritance& inheritance) {
   create_streams(inheritance);
+  inheritance.environment.push_back(make_inode_variable(inheritance));
   window_ = context_.node.messenger.attach_rank(job_.id, rank_, *this);
   send_welcome();
 }
@@ -61,7 +75,7 @@ bool RankSession::replace_sockets(RankInheritance& inheritance) {
 }
 
 void RankSession::create_streams(RankInheritance& inheritance) {
-  auto session_socket = inheritance.add_socket(kSessionSocketVariable, kSessionInodeVariable);
+  auto session_socket = inheritance.add_socket(kSessionSocketVariable);
   auto event_socket = inheritance.add_socket(kEventSocketVariable);
 
   net::FrameStream::Callbacks callbacks{
@@ -82,6 +96,7 @@ void RankSession::create_streams(RankInheritance& inheritance) {
             pid_ = pid;
             is_claimed_ = true;
             early_events_ = {};
+            if (has_early_flush_) schedule_flush();
           }};
   session_stream_.emplace(context_.io_context, std::move(session_socket), std::move(callbacks));
   event_stream_.reset();
@@ -485,7 +500,10 @@ void RankSession::flush_outbox() {
   context_.node.wait_for_lease();
   // A rank that waits on its event descriptor reads no Replies, so events never wait for them.
   const bool can_send_events = !event_stream_ || event_stream_->get_queued_bytes() == 0;
-  const bool can_send_replies = can_send_events && session_stream_->get_queued_bytes() == 0;
+  // Until the claim, replace_sockets may discard the socket. Replies coalesce in the outbox.
+  has_early_flush_ = !is_claimed_;
+  const bool can_send_replies =
+      can_send_events && is_claimed_ && session_stream_->get_queued_bytes() == 0;
   if (can_send_events) {
     while (auto frame = outbox_.take_events(context_.builder, job_)) {
       if (!is_claimed_) early_events_.push_back(*frame);

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 """A rank below Python's subprocess hangs if a peer has waited for its message before it called
 banyan_init."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 """A script that redirects or closes descriptor 10 or 13 makes its libbanyan program crash or
 fail."""
 

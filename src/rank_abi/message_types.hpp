@@ -46,17 +46,19 @@ struct SendOutcome {
   bool has_failed_offer = false;  // with is_lost: one of them has been offered but not sent
 };
 
+constexpr uint32_t get_overdraft_size(uint32_t fragment_size) { return (fragment_size + 7) / 8; }
+
 // A rank may send a fragment while its unreleased cost, without that fragment, is below both.
 //
-// Slow receivers can take all of total_cost. A destination that is blocked in a receive from the
-// rank then still gets an overdraft: one small fragment at a time. A receive from any rank chooses
-// among the sources that have offered a message.
+// Slow receivers can take all of total_cost. A destination that awaits the rank's message then still
+// gets an overdraft: one small fragment at a time. A destination that does not block in a receive
+// from the rank chooses among the sources that have offered a message.
 struct SendWindow {
   uint32_t total_cost = 0;
   uint32_t destination_cost = 0;
   uint32_t fragment_size = kMaxFragmentSize;  // the job's maximum
 
-  constexpr uint32_t get_overdraft_size() const { return (fragment_size + 7) / 8; }
+  constexpr uint32_t get_overdraft_size() const { return banyan::get_overdraft_size(fragment_size); }
   constexpr bool allows_overdraft(uint64_t unreleased_cost) const {
     return unreleased_cost < uint64_t{total_cost} + get_fragment_cost(fragment_size);
   }

@@ -24,17 +24,20 @@ void Inbox::set_listener(MessageListener* listener) {
   listener_ = listener;
   if (listener == nullptr) return;
   for (const auto& [source, count] : message_counts_) listener->on_backlog_changed(source, true);
+  awaited_sources_.resume_sources();
   push_queued_fragments();
 }
 
 void Inbox::report_consumed(uint32_t cost) {
   pushed_cost_ -= std::min(pushed_cost_, cost);
+  awaited_sources_.resume_sources();  // before the queued fragments fill the window again
   push_queued_fragments();
 }
 
 void Inbox::set_paused(bool is_paused) {
   is_paused_ = is_paused;
   if (!is_paused) release_chosen_source();
+  awaited_sources_.resume_sources();
   push_queued_fragments();
 }
 
@@ -47,6 +50,7 @@ void Inbox::request_message(Rank source, bool allows_read_ahead) {
   if (reported_sources_.contains(source)) return;
   allows_read_ahead_ = allows_read_ahead;
   if (requested_sources_.insert(source).second) sources_to_check_.insert(source);
+  awaited_sources_.add_request(source);
   push_queued_fragments();
 }
 
@@ -60,6 +64,7 @@ void Inbox::withdraw_request(Rank source) {
 void Inbox::request_any_message(bool allows_read_ahead) {
   is_any_source_requested_ = true;
   allows_read_ahead_ = allows_read_ahead;
+  awaited_sources_.resume_sources();
   push_queued_fragments();
 }
 
@@ -109,6 +114,11 @@ void Inbox::handle_fragment(NodeIndex origin, const MessageRecord& record, ByteS
 void Inbox::handle_pull_end(Rank source) {
   if (pulled_source_ == source) pulled_source_.reset();
   push_queued_fragments();
+}
+
+void Inbox::handle_overdraft_ready(NodeIndex origin, Rank source) {
+  if (!awaited_sources_.take_overdraft_permit()) return;
+  context_.send_control(origin, RecordKind::Pull, source, rank_);
 }
 
 void Inbox::handle_pull_ready(Rank source) {

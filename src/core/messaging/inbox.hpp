@@ -29,7 +29,7 @@ class Inbox {
         rank_(rank),
         window_(get_push_window(node_rank_count, context.fragment_size)),
         grant_pool_(context, rank, get_grant_window(node_rank_count, context.fragment_size)),
-        awaited_sources_(context, rank),
+        awaited_sources_(context, rank, [this] { return get_state(); }),
         stall_timer_(context.scheduler) {}
 
   GrantPool& get_grant_pool() { return grant_pool_; }
@@ -48,6 +48,7 @@ class Inbox {
   void handle_fragment(NodeIndex origin, const MessageRecord& record, ByteSpan data);
   void handle_pull_end(Rank source);
   void handle_pull_ready(Rank source);
+  void handle_overdraft_ready(NodeIndex origin, Rank source);
   void handle_offer(NodeIndex origin, Rank source);
   // These ranks have exited or died.
   void end_sources(const IndexSet& sources);
@@ -56,6 +57,9 @@ class Inbox {
 
  private:
   bool can_push() const { return listener_ != nullptr && pushed_cost_ < window_; }
+  AwaitedSources::InboxState get_state() const {
+    return {.can_push = can_push(), .accepts_any_source = !is_paused_ || is_any_source_requested_};
+  }
   void queue_fragment(const MessageRecord& record, ByteSpan data);
   void push_fragment(const MessageRecord& record, ByteSpan data);
   void push_chunk(const FragmentBacklog::Chunk& chunk);

@@ -95,6 +95,9 @@ void JobEndpoint::handle_inbox_record(NodeIndex origin, const MessageRecord& rec
       handle_watch(origin, record.destination());  // its end fails the offered message
       inbox->handle_offer(origin, record.source());
       break;
+    case RecordKind::OverdraftReady:
+      inbox->handle_overdraft_ready(origin, record.source());
+      break;
     case RecordKind::PullReady:
       inbox->handle_pull_ready(record.source());
       break;

@@ -16,7 +16,7 @@ class MessageListener {
   virtual void on_backlog_changed(Rank /*source*/, bool /*has_message*/) {}
   // Follows the last fragment of a watched source that has ended. Its partial message is void.
   virtual void on_source_ended(Rank source) = 0;
-  // Whether `destination` is blocked in a receive from this rank. The values alternate.
+  // Whether `destination` allows this rank to use its overdraft. The values alternate.
   virtual void on_await_changed(Rank /*destination*/, bool /*is_awaiting*/) {}
   // The offer has reached the node of its destination, or that rank has ended.
   virtual void on_offer_completed() {}

@@ -31,10 +31,7 @@ class Messenger::Implementation : public JobObserver {
     }
     const Job* job = job_table_.find_job(job_id);
     if (job == nullptr || job->local_ranks.empty() || job_id == removed_job_id_) return nullptr;
-    uint32_t max_ranks_per_node = 1;
-    for (const wire::MapBlock& block : job->map.get_blocks()) {
-      max_ranks_per_node = std::max(max_ranks_per_node, block.ranks_per_node());
-    }
+    const uint32_t max_ranks_per_node = std::ranges::max(job->map.count_node_ranks());
     const auto get_sizing_count = [job](uint32_t rank_count) {
       return messaging::get_sizing_rank_count(rank_count, job->spec.shared_rank_count);
     };

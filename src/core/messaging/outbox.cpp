@@ -54,11 +54,17 @@ bool Outbox::send_fragment(Rank source, const FragmentHeader& header, ByteSpan d
     entry->second.listener->on_send_outcome({header.peer, 0, get_fragment_cost(size), true});
     return true;
   }
+  const bool is_overdraft = entry->second.pending_cost >= window_.total_cost;
   if (!charge_window(entry->second, header, size)) return false;
   const bool is_awaited = needs_prompt_release(entry->second, size) || header.is_awaited;
   submit_fragment({RecordKind::EagerFragment, is_awaited, source, header.peer, size, 0, header.tag,
                    header.message_size, header.offset, context_.job.id},
                   data, std::move(buffer));
+  const auto queue = is_overdraft ? queues_.find(header.peer) : queues_.end();
+  if (queue != queues_.end() && queue->second.fragments.contains(source)) {
+    context_.send_control(context_.job.map.get_node(header.peer), RecordKind::OverdraftReady, source,
+                          header.peer);
+  }
   return true;
 }
 

@@ -68,6 +68,19 @@ IndexSet JobMap::get_ranks(const IndexSet& nodes) const {
   return ranks;
 }
 
+std::vector<uint32_t> JobMap::count_node_ranks() const {
+  if (nodes_.empty()) return {};
+  const NodeIndex first_node = nodes_.get_ranges().front().first;
+  std::vector<uint32_t> counts(nodes_.get_ranges().back().end - first_node);
+  for (const wire::MapBlock& block : blocks_) {
+    const auto block_counts =
+        std::span(counts).subspan(block.first_node() - first_node, block.node_count());
+    for (uint32_t& count : block_counts) count += block.ranks_per_node();
+  }
+  std::erase(counts, 0U);
+  return counts;
+}
+
 uint64_t JobMap::get_hash() const {
   return XXH64(blocks_.data(), blocks_.size() * sizeof(wire::MapBlock), 0);
 }

@@ -36,6 +36,8 @@ class JobMap {
   // A rank's local rank is its index in the ascending order of its node's ranks.
   IndexSet get_ranks(const IndexSet& nodes) const;
   IndexSet get_ranks(NodeIndex node) const { return get_ranks(IndexSet::from_indexes({node})); }
+  // The rank count of each node in get_all_nodes().
+  std::vector<uint32_t> count_node_ranks() const;
   uint64_t get_hash() const;
 
  private:

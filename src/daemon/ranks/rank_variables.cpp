@@ -22,19 +22,6 @@ bool is_explicit(const wire::JobSpecT& job, std::string_view name) {
   return std::ranges::count(job.explicit_variable_names, name) != 0;
 }
 
-// The rank count of each of the job's nodes.
-std::vector<uint32_t> count_node_ranks(const JobMap& map) {
-  const IndexSet& nodes = map.get_all_nodes();
-  std::vector<uint32_t> counts(nodes.empty() ? 0 : nodes.get_ranges().back().end);
-  for (const wire::MapBlock& block : map.get_blocks()) {
-    for (uint32_t& count : std::span(counts).subspan(block.first_node(), block.node_count())) {
-      count += block.ranks_per_node();
-    }
-  }
-  std::erase(counts, 0U);
-  return counts;
-}
-
 // For example "128(x3),64".
 std::string format_slurm_counts(std::span<const uint32_t> counts) {
   std::vector<std::string> fields;
@@ -92,7 +79,7 @@ RankVariables::RankVariables(const Job& job, NodeIndex node,
         os::find_variable(job_environment, "SLURM_JOB_ID").value_or(job.spec.slurm_job_id);
     os::set_variable(job_environment, fmt::format("BANYAN_SLURM_JOB_ID={}", slurm_job_id));
     slurm_hosts_ = format_slurm_hosts(job.spec);
-    slurm_counts_ = format_slurm_counts(count_node_ranks(job.map));
+    slurm_counts_ = format_slurm_counts(job.map.count_node_ranks());
   }
   if (!job.spec.has_mpi_world) {
     // Open MPI 4 fails without a server in a step, or with this setting of an enclosing banyan job.
@@ -111,7 +98,7 @@ RankVariables::RankVariables(const Job& job, NodeIndex node,
   std::erase_if(job_environment, [&](const std::string& entry) {
     const std::string_view name = os::get_variable_name(entry);
     if (!spawn::is_layout_variable(name) || is_explicit(job.spec, name)) return false;
-    if (true_inputs.empty()) true_inputs = list_true_inputs(job.map, count_node_ranks(job.map));
+    if (true_inputs.empty()) true_inputs = list_true_inputs(job.map, job.map.count_node_ranks());
     return std::ranges::count(true_inputs, entry) == 0;
   });
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 """With --distribution cyclic, the messages of one job grow a daemon by more than 64 MiB."""
 
 import subprocess

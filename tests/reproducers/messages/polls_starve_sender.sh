@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A rank that only polls gets no message of a sender whose window is full. CONTROL=1 has timeouts of 20 ms.
 . "$(dirname "$0")/../support/common.sh"
 compile_program full_window_send

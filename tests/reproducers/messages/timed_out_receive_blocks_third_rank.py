@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 """After one rank's receive has timed out, another rank's blocked receive from the same source gets
 nothing."""
 

@@ -10,7 +10,7 @@ static void wait_for_file(const char* path) {
    The argument says what rank 3 does:
      finalize_before   finalizes before that send
      finalize_known    the same, and a receive has told rank 0
-     finalize_after    finalizes while the send is pending
+     finalize_after    finalizes while the send is pending, because rank 4 has filled its push window
      short_timeouts    receives from rank 0, with timeouts of 20 ms
      polls             the same, with timeouts of 0 */
 int main(int argument_count, char** arguments) {
@@ -29,6 +29,7 @@ int main(int argument_count, char** arguments) {
     CHECK(banyan_isend(2, 0, data, MIB, &requests[1]));
     banyan_flush(500, NULL);
     if (strcmp(mode, "finalize_before") == 0) wait_for_file("finalized");
+    if (strcmp(mode, "finalize_after") == 0) wait_for_file("filled");
     if (strcmp(mode, "finalize_known") == 0) banyan_recv(3, -1, &message);
     CHECK(banyan_isend(3, 0, data, 1, &requests[2]));
     banyan_flush(200, NULL);
@@ -41,7 +42,14 @@ int main(int argument_count, char** arguments) {
     create_file(job.rank == 1 ? "computing1" : "computing2");
     wait_for_file("completed");
     CHECK(banyan_recv(0, -1, &message));
+  } else if (job.rank == 4 && strcmp(mode, "finalize_after") == 0) {
+    banyan_request_t request;
+    wait_for_file("computing3");
+    CHECK(banyan_isend(3, 0, calloc(1, MIB), MIB, &request));
+    banyan_flush(500, NULL);
+    create_file("filled");
   } else if (job.rank == 3) {
+    create_file("computing3");
     if (strcmp(mode, "finalize_after") == 0) wait_for_file("sent");
     while (is_received && banyan_recv(0, is_polled ? 0 : 20, &message) == BANYAN_ERR_TIMEOUT) {
       usleep(1000);

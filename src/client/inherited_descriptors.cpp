@@ -27,7 +27,9 @@ bool has_all_descriptors() {
   if (inodes == nullptr) return false;
   for (const std::string_view name : kDescriptorVariables) {
     const auto descriptor = parse_variable<int>(name.data());  // NOLINT(*-stringview-data-usage)
-    if (!descriptor && (name == kResultPageVariable || name == kMailboxDescriptorVariable)) continue;
+    if (!descriptor && (name == kResultPageVariable || name == kMailboxDescriptorVariable)) {
+      continue;
+    }
     struct stat status {};
     if (!descriptor || fstat(*descriptor, &status) != 0) return false;
     const bool has_type = name == kSessionSocketVariable || name == kEventSocketVariable
@@ -40,11 +42,13 @@ bool has_all_descriptors() {
   return true;
 }
 
-// All processes that inherited the socket share its status flags, so O_NONBLOCK records the claim: a
-// second program under one wrapper script cannot disturb the first one's session. A record lock
+// All processes that inherited the socket share its status flags, so O_NONBLOCK records the claim:
+// a second program under one wrapper script cannot disturb the first one's session. A record lock
 // belongs to one process, and so excludes a concurrent claim.
 bool claim_socket(int socket) {
-  struct flock lock{.l_type = F_WRLCK};
+  struct flock lock {
+    .l_type = F_WRLCK
+  };
   if (fcntl(socket, F_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES)) return false;
   const int flags = fcntl(socket, F_GETFL);
   return (flags & O_NONBLOCK) == 0 && fcntl(socket, F_SETFL, flags | O_NONBLOCK) == 0;

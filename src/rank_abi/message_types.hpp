@@ -50,15 +50,17 @@ constexpr uint32_t get_overdraft_size(uint32_t fragment_size) { return (fragment
 
 // A rank may send a fragment while its unreleased cost, without that fragment, is below both.
 //
-// Slow receivers can take all of total_cost. A destination that awaits the rank's message then still
-// gets an overdraft: one small fragment at a time. A destination that does not block in a receive
-// from the rank chooses among the sources that have offered a message.
+// Slow receivers can take all of total_cost. A destination that awaits the rank's message then
+// still gets an overdraft: one small fragment at a time. A destination that does not block in a
+// receive from the rank chooses among the sources that have offered a message.
 struct SendWindow {
   uint32_t total_cost = 0;
   uint32_t destination_cost = 0;
   uint32_t fragment_size = kMaxFragmentSize;  // the job's maximum
 
-  constexpr uint32_t get_overdraft_size() const { return banyan::get_overdraft_size(fragment_size); }
+  constexpr uint32_t get_overdraft_size() const {
+    return banyan::get_overdraft_size(fragment_size);
+  }
   constexpr bool allows_overdraft(uint64_t unreleased_cost) const {
     return unreleased_cost < uint64_t{total_cost} + get_fragment_cost(fragment_size);
   }

@@ -30,9 +30,9 @@ inline constexpr const char* kMailboxDescriptorVariable = "BANYAN_MAILBOX_FD";
 inline constexpr std::array kDescriptorVariables{kSessionSocketVariable, kEventSocketVariable,
                                                  kStoreDescriptorVariable, kResultPageVariable,
                                                  kMailboxDescriptorVariable};
-// The inode numbers of those descriptors, separated by colons. A descendant of a rank may inherit the
-// variables above while their numbers refer to unrelated files. Up to 0.4.0 a daemon gives only the
-// first number, and a library ignores the rest.
+// The inode numbers of those descriptors, separated by colons. A descendant of a rank may inherit
+// the variables above while their numbers refer to unrelated files. Up to 0.4.0 a daemon gives only
+// the first number, and a library ignores the rest.
 inline constexpr const char* kSessionInodeVariable = "BANYAN_SESSION_INODE";
 
 // For a process whose wrapper has closed those descriptors: ADDRESS:SECRET. It sends that text,

@@ -143,7 +143,8 @@ void AwaitedSources::update_await(Rank source) {
                          std::ranges::count(admitted_sources_, source) != 0;
   if (!is_needed) suspended_sources_.erase(source);
   const bool is_awaited = is_needed && !suspended_sources_.contains(source);
-  if (is_awaited ? !notified_sources_.insert(source).second : notified_sources_.erase(source) == 0) {
+  if (is_awaited ? !notified_sources_.insert(source).second
+                 : notified_sources_.erase(source) == 0) {
     return;
   }
   // The source may learn of a delivery just before it learns of the revocation.

@@ -4,8 +4,8 @@
 // outside the library, so a further one is added after each timeout without a fragment. The first
 // that sends a fragment is kept.
 //
-// A rank may never block, so offering sources are also admitted in turn, for one message each. While
-// delivery is paused, that needs a request for the source after each fragment.
+// A rank may never block, so offering sources are also admitted in turn, for one message each.
+// While delivery is paused, that needs a request for the source after each fragment.
 //
 // All destinations of a source share its overdraft, so no such fragment may wait for the rank: the
 // inbox pulls it even beyond the push window. The source is then suspended until the rank reads.

@@ -62,8 +62,8 @@ bool Outbox::send_fragment(Rank source, const FragmentHeader& header, ByteSpan d
                   data, std::move(buffer));
   const auto queue = is_overdraft ? queues_.find(header.peer) : queues_.end();
   if (queue != queues_.end() && queue->second.fragments.contains(source)) {
-    context_.send_control(context_.job.map.get_node(header.peer), RecordKind::OverdraftReady, source,
-                          header.peer);
+    context_.send_control(context_.job.map.get_node(header.peer), RecordKind::OverdraftReady,
+                          source, header.peer);
   }
   return true;
 }

@@ -26,8 +26,8 @@ std::string make_inode_variable(const RankInheritance& inheritance) {
   std::string variable = kSessionInodeVariable;
   char separator = '=';
   for (const char* name : kDescriptorVariables) {
-    const auto entry =
-        std::ranges::find(inheritance.descriptors, name, &RankInheritance::Descriptor::variable_name);
+    const auto entry = std::ranges::find(inheritance.descriptors, name,
+                                         &RankInheritance::Descriptor::variable_name);
     if (entry == inheritance.descriptors.end()) break;  // only the last one is optional
     variable += std::exchange(separator, ':');
     variable += std::to_string(os::get_inode_number(entry->descriptor->get()));

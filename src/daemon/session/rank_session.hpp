@@ -145,7 +145,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   size_t pending_request_count_ = 0;
   bool has_small_send_ = false;  // the last Send request of this event
   bool has_large_buffer_ = false;
-  bool is_claimed_ = false;  // by a request or replace_sockets
+  bool is_claimed_ = false;       // by a request or replace_sockets
   bool has_early_flush_ = false;  // the last flush has preceded the claim
   bool is_initialized_ = false;
   bool is_flush_scheduled_ = false;

@@ -10,9 +10,9 @@ static void wait_for_file(const char* path) {
    The argument says what rank 3 does:
      finalize_before   finalizes before that send
      finalize_known    the same, and a receive has told rank 0
-     finalize_after    finalizes while the send is pending, because rank 4 has filled its push window
-     short_timeouts    receives from rank 0, with timeouts of 20 ms
-     polls             the same, with timeouts of 0 */
+     finalize_after    finalizes while the send is pending, because rank 4 has filled its push
+   window short_timeouts    receives from rank 0, with timeouts of 20 ms polls             the same,
+   with timeouts of 0 */
 int main(int argument_count, char** arguments) {
   const char* mode = arguments[argument_count - 1];
   const int is_polled = strcmp(mode, "polls") == 0;

@@ -12,6 +12,7 @@
 #include "client/scan_prefetcher.hpp"
 #include "core/fence/collective_call.hpp"
 #include "rank_abi/rank_protocol.hpp"
+#include "rank_abi/tombstones.hpp"
 
 namespace {
 
@@ -121,6 +122,15 @@ banyan_status_t send_message(banyan_rank_t destination, uint32_t tag, const void
   return call_session([&](Session& session) { return session.synchronize_puts(key); });
 }
 
+// The writer itself is told by its fence, and then reads what its store holds.
+[[gnu::noinline]] bool is_put_dropped(banyan_rank_t owner, std::string_view key,
+                                      const banyan::StoredValue& value) {
+  if (owner == library.get_job_info().rank) return false;
+  return banyan::is_put_dropped(value, key, [&](std::string_view other_key) {
+    return library.get_store().find_value(owner, other_key);
+  });
+}
+
 }  // namespace
 
 banyan_status_t banyan_init(void) { return static_cast<banyan_status_t>(library.initialize()); }
@@ -204,6 +214,10 @@ banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** val
   }
   const banyan::StoredValue stored =
       banyan::select_later_put(library.get_store().find_value(rank, key_text), private_record);
+  if (library.get_store().get_reader().has_tombstones() && is_put_dropped(rank, key_text, stored))
+      [[unlikely]] {
+    return BANYAN_ERR_LIMIT_EXCEEDED;
+  }
   *value = stored.data;
   *size = stored.size;
   if (stored.required_mapping_size != 0) return BANYAN_ERR_LIMIT_EXCEEDED;

@@ -38,6 +38,9 @@ struct SegmentHeader {
   uint64_t stale_epoch;
 };
 
+// In stale_epoch, from the first tombstone on (tombstones.hpp). An older reader sees a later epoch.
+inline constexpr uint64_t kHasTombstonesBit = uint64_t{1} << 63;
+
 constexpr size_t align_to_word(size_t size) { return (size + 7) & ~size_t{7}; }
 
 // Followed by the key and then the value, each padded to a multiple of 8 bytes.

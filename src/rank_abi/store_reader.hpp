@@ -44,6 +44,7 @@ class StoreReader {
     return load_word(segment_, offsetof(SegmentHeader, stale_epoch));
   }
   bool may_have_stale_ranks() const { return get_stale_epoch() != 0; }
+  bool has_tombstones() const { return (get_stale_epoch() & store_layout::kHasTombstonesBit) != 0; }
 
   // If so, the daemon must fetch the records of `rank` before find_value is up to date.
   bool is_stale(uint32_t rank) const {

@@ -54,7 +54,10 @@ inline std::shared_ptr<Segment> create_heap_segment(size_t fixed_bytes, size_t l
                                                     uint32_t /*rank_count*/ = 0) {
   if (limit_bytes == 0) limit_bytes = size_t{64} << 20;
   const size_t headroom_bytes = get_max_headroom_bytes(limit_bytes);
-  const auto segment = std::make_shared<HeapSegment>(fixed_bytes + limit_bytes + headroom_bytes);
+  const size_t tombstone_bytes = get_max_tombstone_bytes(limit_bytes);
+  const auto segment =
+      std::make_shared<HeapSegment>(fixed_bytes + limit_bytes + headroom_bytes + tombstone_bytes);
+  segment->set_tombstone_bytes(tombstone_bytes);
   segment->set_headroom_bytes(headroom_bytes);
   return segment;
 }

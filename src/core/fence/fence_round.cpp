@@ -320,7 +320,8 @@ void FenceRound::cast_confirm_vote(const EntryQueue& queue) {
     return services_.store.get_lost_puts().has_put(entry, nodes_, versions);
   };
   faults_.has_lost_puts =
-      queue.has_any_entered() && std::ranges::any_of(queue.get_entries(), has_lost_put);
+      services_.store.lacks_tombstones() ||
+      (queue.has_any_entered() && std::ranges::any_of(queue.get_entries(), has_lost_put));
   services_.tree.reducer.cast_vote(id_, nodes_, make_frame(faults_.to_wire()));
 }
 

@@ -1,8 +1,10 @@
 #include "core/store/job_store.hpp"
 
 #include <cstring>
+#include <set>
 
 #include "core/base/compression.hpp"
+#include "rank_abi/tombstones.hpp"
 
 namespace banyan {
 namespace {
@@ -16,6 +18,8 @@ constexpr size_t kFullBlockSize = size_t{64} << 20;
 // while other nodes' blocks arrive.
 constexpr size_t kArenaSize = size_t{256} << 10;
 constexpr size_t kMaxArenaRecordSize = size_t{16} << 10;
+// Sees only the fenced directory.
+constexpr Rank kNoReader = UINT32_MAX;
 constexpr size_t kPrefetchRecordCount = 8;
 constexpr size_t kMaxSpeculativeBytes = size_t{64} << 20;
 
@@ -53,10 +57,10 @@ std::vector<wire::BlockRange> merge_ranges(std::vector<wire::BlockRange> ranges)
 }  // namespace
 
 JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self,
-                   std::shared_ptr<StoreBudget> budget, IndexSet job_nodes)
+                   std::shared_ptr<StoreBudget> budget, const IndexSet& job_nodes)
     : segment_(std::move(segment)),
       budget_(std::move(budget)),
-      channel_selector_(std::move(job_nodes)),
+      channel_selector_(job_nodes),
       rank_count_(rank_count),
       self_(self),
       append_offset_(get_first_arena_end(rank_count)),
@@ -64,7 +68,9 @@ JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIn
       arena_offset_(store_layout::get_records_offset(rank_count)),
       arena_end_(append_offset_),
       limit_bytes_(segment_->get_capacity() - segment_->get_headroom_bytes() -
-                   segment_->get_overflow_bytes() - get_fixed_bytes(rank_count)),
+                   segment_->get_tombstone_bytes() - segment_->get_overflow_bytes() -
+                   get_fixed_bytes(rank_count)),
+      free_new_key_bytes_(segment_->get_tombstone_bytes() / 2 / std::max(1U, job_nodes.size())),
       nodes_by_version_{{0, IndexSet({0, kRootNode})}} {
   index_.set_mapping(segment_->get_memory().data());
   reinterpret_cast<store_layout::SegmentHeader*>(segment_->get_memory().data())->rank_count =
@@ -116,8 +122,8 @@ size_t JobStore::remove_from_headroom(NodeIndex owner, Block& block) {
 }
 
 bool JobStore::map_bytes(size_t byte_count) {
-  const size_t used_bytes =
-      get_fixed_bytes(rank_count_) + reserved_bytes_ + headroom_bytes_ + overflow_bytes_;
+  const size_t used_bytes = get_fixed_bytes(rank_count_) + reserved_bytes_ + headroom_bytes_ +
+                            overflow_bytes_ + tombstone_bytes_;
   if (!segment_->map_prefix(used_bytes + byte_count)) return false;
   index_.set_mapping(segment_->get_memory().data());
   return true;
@@ -198,7 +204,7 @@ size_t JobStore::count_missing_bytes(const wire::BlockRange& range) const {
            std::ranges::lower_bound(log->blocks, range.first_version(), {}, &Block::version);
        block != log->blocks.end() && block->version <= range.last_version(); ++block) {
     if (block->is_in_headroom) continue;
-    byte_count -= std::min(byte_count, get_charged_bytes(block->size, block->record_count));
+    byte_count -= std::min(byte_count, block->count_charged_bytes());
   }
   return byte_count;
 }
@@ -250,14 +256,16 @@ std::optional<size_t> JobStore::allocate_own_record(size_t size) {
   return std::exchange(offset, offset + size);
 }
 
-void JobStore::add_to_open_block(size_t record_offset, size_t record_size) {
+void JobStore::add_to_open_block(size_t record_offset, size_t record_size, bool is_tombstone) {
   std::vector<Block>& blocks = logs_[self_].blocks;
   const auto can_append = [&](const Block& block) {
-    return block.size < kFullBlockSize && block.segment_offset + block.size == record_offset;
+    return block.has_tombstones == is_tombstone && block.size < kFullBlockSize &&
+           block.segment_offset + block.size == record_offset;
   };
   if (!has_open_block_ || !can_append(blocks.back())) {
     blocks.push_back({.version = blocks.size() + 1,
                       .segment_offset = record_offset,
+                      .has_tombstones = is_tombstone,
                       .begin_bytes = blocks.empty() ? 0 : blocks.back().get_end_bytes()});
     has_open_block_ = true;
   }
@@ -277,18 +285,64 @@ Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value) {
   if (put_count_ < UINT32_MAX) ++put_count_;
   if (!offset) {
     lost_puts_.add_put(rank, put_count_ - 1, LostPuts::kNoVersion, IndexSet({0, kRootNode}));
+    const StoreReader reader(segment_->get_memory().data(), rank);
+    const StoredValue earlier_value = reader.find_value(rank, key);
+    const auto find_value = std::bind_front(&StoreReader::find_value, &reader, rank);
+    if (!is_put_dropped(earlier_value, key, find_value)) {
+      add_tombstone(rank, key, record.put_index, earlier_value.data != nullptr);
+    }
     return Status::kLimitExceeded;
   }
   logs_[self_].charged_bytes += get_charged_bytes(record.get_size(), 1);
   writer_ranks_.insert(rank);
-  add_to_open_block(*offset, record.get_size());
+  write_own_record(*offset, record, key, value, /*is_tombstone=*/false);
+  return Status::kOk;
+}
 
-  segment_->write_bytes(*offset + record.get_value_offset(), value);
-  uint8_t* destination = segment_->get_memory().data() + *offset;
+void JobStore::write_own_record(size_t offset, const Record& record, std::string_view key,
+                                ByteSpan value, bool is_tombstone) {
+  add_to_open_block(offset, record.get_size(), is_tombstone);
+  segment_->write_bytes(offset + record.get_value_offset(), value);
+  uint8_t* destination = segment_->get_memory().data() + offset;
   std::memcpy(destination, &record, sizeof record);
   std::ranges::copy(key, destination + sizeof record);
-  index_.insert_record(Directory::kOwn, *offset);
-  return Status::kOk;
+  index_.insert_record(Directory::kOwn, offset);
+}
+
+void JobStore::add_tombstone(Rank rank, std::string_view key, uint32_t put_index,
+                             bool replaces_value) {
+  const TombstoneKey exact_key(key);
+  std::string_view tombstone_key = exact_key.get_text();
+  if (!replaces_value) {
+    const size_t byte_count = get_charged_bytes(sizeof(Record) + tombstone_key.size(), 2);
+    if (byte_count <= free_new_key_bytes_) {
+      free_new_key_bytes_ -= byte_count;
+    } else {
+      tombstone_key = kAbsentKeysTombstone;
+      const StoreReader reader(segment_->get_memory().data(), rank);
+      if (reader.find_value(rank, tombstone_key).data != nullptr) return;
+    }
+  }
+  if (write_tombstone(rank, tombstone_key, put_index)) return;
+  uint32_t& latest_index = unwritten_tombstones_[{rank, std::string(tombstone_key)}];
+  latest_index = std::max(latest_index, put_index);
+}
+
+bool JobStore::write_tombstone(Rank rank, std::string_view tombstone_key, uint32_t put_index) {
+  const Record record{rank, static_cast<uint32_t>(tombstone_key.size()), 0, put_index};
+  // A local record is in both directories.
+  const std::optional<RecordRun> run = allocate_tombstones(record.get_size(), 2);
+  if (run) write_own_record(run->segment_offset, record, tombstone_key, {}, /*is_tombstone=*/true);
+  return run.has_value();
+}
+
+std::optional<RecordRun> JobStore::allocate_tombstones(size_t size, uint32_t record_count) {
+  const size_t byte_count = get_charged_bytes(size, record_count);
+  if (byte_count > segment_->get_tombstone_bytes() - tombstone_bytes_ || !map_bytes(byte_count)) {
+    return allocate_records(size, record_count);
+  }
+  tombstone_bytes_ += byte_count;
+  return append_run(size, record_count);
 }
 
 uint64_t JobStore::get_replicated_version(const IndexSet& nodes) const {
@@ -319,22 +373,42 @@ IndexSet JobStore::select_lacking_nodes(uint64_t version) const {
 
 void JobStore::abandon_blocks(std::span<const StoredSlice> slices) {
   BlockLog& log = logs_[self_];
+  std::vector<size_t> record_offsets;
   for (const StoredSlice& stored : slices) {
     Block& block = log.blocks[stored.slice.version() - 1];
-    if (std::exchange(block.is_abandoned, true)) continue;
+    if (block.has_tombstones || std::exchange(block.is_abandoned, true)) continue;
     log.charged_bytes -= get_charged_bytes(block.size, block.record_count);
     const IndexSet lacking_nodes = select_lacking_nodes(block.version);
     visit_records({block.segment_offset, block.size, block.record_count},
-                  [&](const Record& record, size_t) {
+                  [&](const Record& record, size_t offset) {
                     lost_puts_.add_put(record.rank, record.put_index, block.version, lacking_nodes);
+                    record_offsets.push_back(offset);
                   });
+  }
+  // A later put of the key travels in its place, or gets a tombstone itself. Another fence may have
+  // delivered the earlier one.
+  const uint8_t* memory = segment_->get_memory().data();
+  std::set<std::pair<Rank, std::string_view>> repeated_keys;
+  for (const size_t offset : record_offsets) {
+    const Record& record = store_layout::get_record(memory, offset);
+    const std::string_view key = record.get_key();
+    const auto find_value = [&](Rank reader) {
+      return StoreReader(segment_->get_memory().data(), reader).find_value(record.rank, key);
+    };
+    if (get_put_index(find_value(record.rank), key) != record.put_index) {
+      repeated_keys.emplace(record.rank, key);
+      continue;
+    }
+    add_tombstone(
+        record.rank, key, record.put_index,
+        find_value(kNoReader).data != nullptr || repeated_keys.contains({record.rank, key}));
   }
 }
 
 void JobStore::discard_block(const wire::BlockSlice& slice) {
   Block* block = slice.node() == self_ ? nullptr : find_block(slice);
-  if (block == nullptr || block->is_published || block->is_in_headroom || block->is_in_overflow ||
-      is_reserved_block(slice)) {
+  if (block == nullptr || block->is_published || block->has_tombstones || block->is_in_headroom ||
+      block->is_in_overflow || is_reserved_block(slice)) {
     return;
   }
   const size_t byte_count = get_charged_bytes(block->size, block->record_count);
@@ -357,6 +431,9 @@ bool JobStore::can_discard_bytes(size_t byte_count) const {
 }
 
 std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
+  std::erase_if(unwritten_tombstones_, [this](const auto& entry) {
+    return write_tombstone(entry.first.first, entry.first.second, entry.second);
+  });
   has_open_block_ = false;
   const auto& blocks = logs_[self_].blocks;
   std::vector<StoredSlice> slices;
@@ -368,9 +445,9 @@ std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
       const bool is_compressible =
           nodes.size() > 1 &&
           compress_bytes(get_bytes(block.segment_offset + offset, size).get_span());
-      slices.push_back(
-          {{version, self_, block.size, block.record_count, offset, size, is_compressible},
-           block.segment_offset + offset});
+      slices.push_back({{version, self_, block.size, block.record_count, offset, size,
+                         is_compressible, block.has_tombstones},
+                        block.segment_offset + offset});
     }
   }
   return slices;
@@ -453,7 +530,9 @@ JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice,
   if (slice.node() == self_) return nullptr;
   std::optional<RecordRun> run;
   bool is_in_overflow = false;
-  if (is_reserved_block(slice)) {
+  if (slice.has_tombstones()) {
+    run = allocate_tombstones(slice.block_size(), slice.record_count());
+  } else if (is_reserved_block(slice)) {
     run = allocate_reserved_records(slice.block_size(), slice.record_count());
   } else {
     if (may_overflow &&
@@ -464,12 +543,13 @@ JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice,
     if (!run) run = allocate_records(slice.block_size(), slice.record_count());
   }
   if (!run) return nullptr;
-  charged_bytes += get_charged_bytes(run->size, run->record_count);
+  if (!slice.has_tombstones()) charged_bytes += get_charged_bytes(run->size, run->record_count);
   return &*blocks.insert(position, {.version = slice.version(),
                                     .segment_offset = run->segment_offset,
                                     .size = slice.block_size(),
                                     .record_count = slice.record_count(),
-                                    .is_in_overflow = is_in_overflow});
+                                    .is_in_overflow = is_in_overflow,
+                                    .has_tombstones = slice.has_tombstones()});
 }
 
 std::optional<std::vector<StoredSlice>> JobStore::store_slices(

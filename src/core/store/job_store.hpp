@@ -7,10 +7,12 @@
 // A fence's verdict depends only on the blocks that its nodes lack. Nothing is ever freed, so what
 // else takes memory goes to a bounded headroom beside the limit: second copies of reserved records,
 // and the blocks that a failed fence has left. Whatever may need headroom checks for it first.
+// Tombstones have a space of their own, and count against the limit only beyond it.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "core/base/index_set.hpp"
@@ -60,7 +62,7 @@ class JobStore {
 
   JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self,
            std::shared_ptr<StoreBudget> budget = std::make_shared<StoreBudget>(),
-           IndexSet job_nodes = {});
+           const IndexSet& job_nodes = {});
   JobStore(const JobStore&) = delete;
   JobStore& operator=(const JobStore&) = delete;
   ~JobStore();
@@ -116,9 +118,11 @@ class JobStore {
   Status put_value(Rank rank, std::string_view key, ByteSpan value);
   // The index of the next local put. Refused puts count too.
   uint32_t get_put_count() const { return put_count_; }
+  // Whether a lost put's tombstone has found no space. No fence may succeed without it.
+  bool lacks_tombstones() const { return !unwritten_tombstones_.empty(); }
   LostPuts& get_lost_puts() { return lost_puts_; }
   // The local blocks of `slices` have exceeded a store limit. They are not offered to any node
-  // again, and their records become lost puts.
+  // again, and their records become lost puts with tombstones.
   void abandon_blocks(std::span<const StoredSlice> slices);
   // The fence that carried the block of `slice` has failed. Moves this node's copy to the headroom
   // until another fence needs it, unless it is published or reserved, or else to the overflow, if
@@ -186,11 +190,15 @@ class JobStore {
     bool is_published = false;
     bool is_in_headroom = false;
     bool is_in_overflow = false;
+    bool has_tombstones = false;
     // Only of a local block.
     bool is_abandoned = false;
     uint64_t begin_bytes = 0;  // as in wire::BlockRange
 
-    uint64_t get_end_bytes() const { return begin_bytes + get_charged_bytes(size, record_count); }
+    size_t count_charged_bytes() const {
+      return has_tombstones ? 0 : get_charged_bytes(size, record_count);
+    }
+    uint64_t get_end_bytes() const { return begin_bytes + count_charged_bytes(); }
   };
   struct BlockLog {
     std::vector<Block> blocks;  // sorted by version
@@ -215,7 +223,14 @@ class JobStore {
   bool is_reserved_block(const wire::BlockSlice& slice) const;
   // Returns the segment offset, or nullopt at the limit.
   std::optional<size_t> allocate_own_record(size_t size);
-  void add_to_open_block(size_t record_offset, size_t record_size);
+  void write_own_record(size_t offset, const store_layout::Record& record, std::string_view key,
+                        ByteSpan value, bool is_tombstone);
+  // replaces_value: some node may hold an earlier value of `key`.
+  void add_tombstone(Rank rank, std::string_view key, uint32_t put_index, bool replaces_value);
+  // Returns false if there is no space.
+  bool write_tombstone(Rank rank, std::string_view tombstone_key, uint32_t put_index);
+  std::optional<RecordRun> allocate_tombstones(size_t size, uint32_t record_count);
+  void add_to_open_block(size_t record_offset, size_t record_size, bool is_tombstone);
   uint64_t get_replicated_version(const IndexSet& nodes) const;
   IndexSet select_lacking_nodes(uint64_t version) const;
   // Takes the space from reserved_block_bytes_, as far as that suffices.
@@ -235,13 +250,17 @@ class JobStore {
   size_t arena_offset_;
   size_t arena_end_;
   size_t limit_bytes_;
+  // What this node's tombstones of new keys may still take of the space of every store.
+  size_t free_new_key_bytes_;
   size_t reserved_bytes_ = 0;
   std::map<const Reservation*, std::vector<wire::BlockRange>> reserved_ranges_;  // each is sorted
   size_t reserved_block_bytes_ = 0;  // the part of reserved_bytes_ for their missing blocks
   std::function<void()> release_reservations_;
   size_t speculative_bytes_ = 0;
-  size_t headroom_bytes_ = 0;  // used
-  size_t overflow_bytes_ = 0;  // used
+  size_t headroom_bytes_ = 0;                                              // used
+  size_t overflow_bytes_ = 0;                                              // used
+  size_t tombstone_bytes_ = 0;                                             // used
+  std::map<std::pair<Rank, std::string>, uint32_t> unwritten_tombstones_;  // their put indexes
   uint32_t put_count_ = 0;
   IndexSet writer_ranks_;
   LostPuts lost_puts_;

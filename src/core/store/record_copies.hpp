@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/base/types.hpp"
-#include "rank_abi/store_reader.hpp"
+#include "rank_abi/tombstones.hpp"
 #include "wire/bytes.hpp"
 
 namespace banyan {
@@ -27,6 +27,12 @@ class RecordCopies {
   // The latest put among the copies and `store`. The result is valid as long as both are.
   StoredValue find_value(const StoreReader& store, Rank owner, std::string_view key) const {
     return select_later_put(store.find_value(owner, key), find_record(owner, key));
+  }
+  bool is_put_dropped(const StoreReader& store, Rank owner, std::string_view key) const {
+    const auto find_owner_value = [&](std::string_view other_key) {
+      return find_value(store, owner, other_key);
+    };
+    return banyan::is_put_dropped(find_owner_value(key), key, find_owner_value);
   }
 
  private:

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "rank_abi/tombstones.hpp"
+
 namespace banyan {
 
 using namespace store_layout;
@@ -11,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxSparseRankCount = kSparseSlotCount * 3 / 4;
 constexpr size_t kPageSize = 4096;
+constexpr size_t kEpochOffset = offsetof(SegmentHeader, stale_epoch);
 // Matches no rank, and ends no search.
 constexpr uint64_t kRetiredKey = SparseEntry::kUpToDateBit;
 
@@ -63,6 +66,9 @@ void RecordIndex::retire_sparse_directory() {
 
 void RecordIndex::insert_record(Directory directory, size_t record_offset) {
   const Record& record = get_record(segment_, record_offset);
+  if (record.value_size == 0 && record.get_key().starts_with(kAbsentKeysTombstone)) {
+    store_word(kEpochOffset, get_word(kEpochOffset) | kHasTombstonesBit);
+  }
   const size_t entry_offset = find_entry_offset(directory, record.rank);
   uint64_t entry = get_word(entry_offset);
   const bool has_table = get_tag(entry) != 0;
@@ -78,7 +84,6 @@ void RecordIndex::insert_record(Directory directory, size_t record_offset) {
 }
 
 void RecordIndex::set_stale(IndexRange ranks, bool is_stale) {
-  constexpr size_t kEpochOffset = offsetof(SegmentHeader, stale_epoch);
   if (is_stale) store_word(kEpochOffset, get_word(kEpochOffset) + 1);
   for (auto rank = std::ranges::lower_bound(sparse_ranks_, ranks.first);
        rank != sparse_ranks_.end() && *rank < ranks.end; ++rank) {

@@ -18,6 +18,12 @@ constexpr size_t get_max_headroom_bytes(size_t limit_bytes, size_t node_limit_by
   return std::min(limit_bytes / 4, node_limit_bytes / 10);
 }
 
+// What a store may hold beside its limit for tombstones (rank_abi/tombstones.hpp), so that the
+// fence after a refused one succeeds in a full store.
+constexpr size_t get_max_tombstone_bytes(size_t limit_bytes, size_t node_limit_bytes = SIZE_MAX) {
+  return std::max(std::min(size_t{1} << 20, node_limit_bytes / 64), limit_bytes / 64);
+}
+
 inline bool is_address_in_range(const void* address, const void* begin, size_t size) {
   return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(begin) < size;
 }
@@ -28,7 +34,10 @@ class Segment {
  public:
   virtual ~Segment() = default;
   virtual size_t get_capacity() const { return get_memory().size(); }
-  // The capacity is the sum of the fixed bytes, the limit, the headroom and the overflow.
+  // The capacity is the sum of the fixed bytes, the limit, the tombstones' space, the headroom and
+  // the overflow.
+  size_t get_tombstone_bytes() const { return tombstone_bytes_; }
+  void set_tombstone_bytes(size_t byte_count) { tombstone_bytes_ = byte_count; }
   size_t get_headroom_bytes() const { return headroom_bytes_; }
   void set_headroom_bytes(size_t byte_count) { headroom_bytes_ = byte_count; }
   // Space in the memory of the machine's other nodes, which is not reserved for this one.
@@ -59,11 +68,12 @@ class Segment {
   virtual int get_descriptor() const = 0;
 
  private:
+  size_t tombstone_bytes_ = 0;
   size_t headroom_bytes_ = 0;
   size_t overflow_bytes_ = 0;
 };
 
-// Creates a segment of at most fixed_bytes + limit_bytes with its headroom and overflow, and at
+// Creates a segment of at most fixed_bytes + limit_bytes with the space beside the limit, and at
 // least fixed_bytes, which are mapped. A limit_bytes of 0 selects the default limit. rank_count is
 // the job's. Returns nullptr on failure.
 using SegmentFactory = std::function<std::shared_ptr<Segment>(

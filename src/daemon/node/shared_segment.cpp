@@ -232,15 +232,23 @@ SegmentFactory make_segment_factory(size_t node_limit_bytes, uint32_t other_node
                                       : 0;
     limit_bytes = limit_bytes == 0 ? default_limit_bytes : std::min(limit_bytes, kMaxLimitBytes);
     const size_t headroom_bytes = get_max_headroom_bytes(limit_bytes, node_limit_bytes);
+    const size_t tombstone_bytes = get_max_tombstone_bytes(limit_bytes, node_limit_bytes);
     const size_t size =
-        std::min({fixed_bytes + limit_bytes + headroom_bytes + overflow_bytes,
+        std::min({fixed_bytes + limit_bytes + headroom_bytes + tombstone_bytes + overflow_bytes,
                   get_resource_limit(RLIMIT_AS) / 4, get_resource_limit(RLIMIT_FSIZE)});
     if (size < fixed_bytes) return nullptr;
     try {
       auto segment = std::make_shared<SharedSegment>(
           size, rank_count >= kMinMountRankCount ? mount->create_file() : std::nullopt,
           get_resource_limit(RLIMIT_AS) == RLIM_INFINITY ? size : fixed_bytes);
-      const size_t extra_bytes = size - std::min(size, fixed_bytes + limit_bytes);
+      // Where a resource limit leaves nothing beside the store's limit, tombstones take 1/64 of
+      // that.
+      const size_t variable_bytes = size - fixed_bytes;
+      const size_t spare_bytes = variable_bytes - std::min(variable_bytes, limit_bytes);
+      segment->set_tombstone_bytes(
+          std::min(tombstone_bytes, std::max(spare_bytes, variable_bytes / 64)));
+      const size_t extra_bytes =
+          spare_bytes - std::min(spare_bytes, segment->get_tombstone_bytes());
       segment->set_headroom_bytes(std::min(extra_bytes, headroom_bytes));
       segment->set_overflow_bytes(extra_bytes - segment->get_headroom_bytes());
       return segment;

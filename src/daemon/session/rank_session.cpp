@@ -285,7 +285,11 @@ void RankSession::complete_fetch(uint64_t request_id, const RecordCopies& copies
                                               ? std::exchange(keyed_fetch_, std::nullopt)
                                               : std::nullopt;
   if (!is_open()) return;
-  if (copies.empty() || !fetch) {
+  const auto is_put_dropped = [&](const KeyedFetch& request) {
+    const StoreReader reader(context_.node.store.get_segment(job_.id)->get_memory().data(), rank_);
+    return copies.is_put_dropped(reader, request.owner, request.key);
+  };
+  if (copies.empty() || !fetch || is_put_dropped(*fetch)) {
     const Status status = copies.empty() ? Status::kOk : Status::kLimitExceeded;
     outbox_.add_completion({.request_id = request_id, .status = static_cast<uint8_t>(status)},
                            /*is_event=*/false);

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A fence of ranks 0-3 exceeds the store limit. After a later successful fence of all ranks, rank 4 must not read
 # an older value, or none, for rank 1's keys of 4 bytes. CONTROL=1 stays within the limit.
 . "$(dirname "$0")/../support/namespaces.sh"

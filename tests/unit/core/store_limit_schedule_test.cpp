@@ -53,6 +53,7 @@ class StoreLimitSchedule {
     size_t size = 0;
     bool is_excused = false;  // a fence that its rank entered later has reported the limit
     IndexSet readers;         // those to which a fence has confirmed it
+    IndexSet fenced_readers;  // the same if it is excused: they get the value or an error
   };
 
   uint32_t draw_number(size_t count) { return random_() % count; }
@@ -102,6 +103,7 @@ class StoreLimitSchedule {
       if (!participants.contains(put.rank)) continue;
       put.is_excused |= status != Status::kOk;
       if (!put.is_excused) put.readers |= participants;
+      if (status == Status::kOk) put.fenced_readers |= participants;
     }
     return status;
   }
@@ -119,11 +121,16 @@ class StoreLimitSchedule {
     const uint32_t reader_count = 1 + draw_number(draw_number(2) == 0 ? 3 : 200);
     for (uint32_t read = 0; read < read_count && !puts_.empty(); ++read) {
       const size_t index = draw_number(puts_.size());
-      const std::vector<Rank> readers = (puts_[index].readers & live_ranks_).to_vector();
+      const std::vector<Rank> readers = (puts_[index].fenced_readers & live_ranks_).to_vector();
       if (readers.empty()) continue;
       const Rank reader = readers[draw_number(reader_count) % readers.size()];
       const auto check_value = [this, &pending_count, reader, index](const RecordCopies& copies) {
         --pending_count;
+        if (copies.is_put_dropped(cluster_.get_reader(reader), puts_[index].rank,
+                                  std::to_string(index))) {
+          EXPECT_FALSE(puts_[index].readers.contains(reader)) << "put " << index;
+          return;
+        }
         EXPECT_TRUE(cluster_.get_value(reader, puts_[index].rank, std::to_string(index), copies) ==
                     make_value(index, puts_[index].size))
             << "reader " << reader << ", put " << index << " of rank " << puts_[index].rank;

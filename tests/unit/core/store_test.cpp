@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "core/store/job_store.hpp"
+#include "core/store/record_copies.hpp"
 #include "core/transfer/transfer_tree.hpp"
-#include "rank_abi/store_reader.hpp"
 #include "support/heap_segment.hpp"
 
 namespace banyan {
@@ -305,6 +305,61 @@ TEST(TransferTreeTest, SpansTheNodesAndEntersEachMachineOnce) {
       EXPECT_EQ(crossing_count, machines.size() - 1);
     }
   }
+}
+
+class TombstoneTest : public testing::Test {
+ protected:
+  static constexpr size_t kLimitBytes = size_t{64} << 10;
+
+  static JobStore create_store(NodeIndex node) {
+    return {test::create_heap_segment(JobStore::get_fixed_bytes(2), kLimitBytes), 2, node};
+  }
+
+  void deliver_puts() {
+    for (const auto& [slice, segment_offset] : writer_.collect_own_slices(nodes_)) {
+      const Bytes bytes = writer_.get_bytes(segment_offset, slice.size());
+      ASSERT_TRUE(reader_.store_slices({&slice, 1}, bytes.get_span()));
+      for (JobStore* store : {&writer_, &reader_}) store->publish_block(slice);
+      writer_.mark_replicated(nodes_, slice.version());
+    }
+  }
+
+  bool is_dropped(std::string_view key) const {
+    return RecordCopies().is_put_dropped({reader_.get_segment().get_memory().data(), 1}, 0, key);
+  }
+
+  IndexSet nodes_{{0, 2}};
+  JobStore writer_ = create_store(0);
+  JobStore reader_ = create_store(1);
+};
+
+TEST_F(TombstoneTest, HidesExactlyTheDroppedKeysUntilTheyArePutAgain) {
+  for (const char* key : {"kept", "replaced"}) writer_.put_value(0, key, {});
+  deliver_puts();
+  for (const char* key : {"replaced", "added"}) writer_.put_value(0, key, {});
+  writer_.abandon_blocks(writer_.collect_own_slices(nodes_));
+  while (reader_.put_value(1, "filler", {}) == Status::kOk) {
+  }
+  deliver_puts();
+  EXPECT_TRUE(is_dropped("replaced") && is_dropped("added"));
+  EXPECT_FALSE(is_dropped("kept") || is_dropped("absent"));
+  writer_.put_value(0, "replaced", {});
+  deliver_puts();
+  EXPECT_FALSE(is_dropped("replaced"));
+}
+
+TEST_F(TombstoneTest, AnyNumberOfRefusedPutsFits) {
+  for (const char* key : {"kept", "replaced"}) writer_.put_value(0, key, {});
+  deliver_puts();
+  const std::vector<uint8_t> value(kLimitBytes);
+  for (int index = 0; index < 100'000; ++index) {
+    ASSERT_EQ(writer_.put_value(0, std::to_string(index), value), Status::kLimitExceeded);
+    if (index > 50'000) writer_.put_value(0, "replaced", value);
+  }
+  deliver_puts();
+  EXPECT_FALSE(writer_.lacks_tombstones());
+  EXPECT_TRUE(is_dropped("0") && is_dropped("99999") && is_dropped("replaced"));
+  EXPECT_FALSE(is_dropped("kept"));
 }
 
 }  // namespace

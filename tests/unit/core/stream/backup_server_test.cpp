@@ -48,8 +48,9 @@ class MockGateway : private LinkHandler {
     const Duration delay = delay_ + Duration(slices.owner() % 8);
     scheduler_.schedule_task(delay, [this, link, owner = slices.owner()] {
       static const std::vector<uint8_t> payload(kSliceSize);
-      const wire::TransferChunkT chunk{.prefixes = {{owner, 1, 1, kSliceSize}},
-                                       .slices = {{1, owner, kSliceSize, 0, 0, kSliceSize, false}}};
+      const wire::TransferChunkT chunk{
+          .prefixes = {{owner, 1, 1, kSliceSize}},
+          .slices = {{1, owner, kSliceSize, 0, 0, kSliceSize, false, false}}};
       transport_.send_frame(link, make_frame(chunk, Bytes(nullptr, payload)));
     });
   }

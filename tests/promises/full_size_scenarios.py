@@ -322,6 +322,22 @@ def test_table_outlives_nodes_while_the_backup_pauses(start_table_job):
     scenario.finish_table_job(nodes)
 
 
+@pytest.mark.parametrize("fault", ["crash", "long_pause"])
+def test_table_outlives_a_fault_of_its_backup_and_then_nodes(start_table_job, fault):
+    scenario = start_table_job(TableScenario)
+    backup = scenario.find_backup()
+    if fault == "crash":
+        backup.kill()
+    else:
+        backup.suspend()
+        time.sleep(4 * PAUSE_S)
+        backup.resume()
+    time.sleep(PAUSE_S)
+    nodes = choose_lost_nodes(scenario.random, "every_fourth")
+    scenario.lose_nodes(nodes, Kind.CRASH)
+    scenario.finish_table_job(nodes)
+
+
 @pytest.mark.parametrize("scenario_class", [TableScenario, ResidentTableScenario])
 def test_table_outlives_its_backup_and_pauses(start_table_job, scenario_class):
     scenario = start_table_job(scenario_class)

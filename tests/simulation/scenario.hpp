@@ -27,6 +27,8 @@ enum class FaultKind : uint8_t {
   kKillLauncher,
   kPauseInTurn,     // each target, again and again for `duration`; see RollingPauses
   kStarveMachines,  // all that have nodes_per_machine nodes, again and again for `duration`
+  kReplaceBackup,   // it dies, and the launcher starts an empty one
+  kPauseBackup,     // for `duration`, of any length
 };
 
 inline constexpr Duration kToleratedOutage = 3s;
@@ -83,6 +85,7 @@ struct WorkloadOptions {
   bool has_collectives = false;  // fences are broadcasts and allreduces
   bool has_only_puts = false;    // every rank puts, reads one value and sends nothing
   Duration max_compute_time{};
+  Duration read_delay{};       // after the first streamed fence
   Duration late_rank_delay{};  // of one rank, before the fences of the last round
 };
 

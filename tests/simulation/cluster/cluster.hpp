@@ -41,10 +41,12 @@ class Cluster {
       return entry->second;
     };
     root_ = start_root(context, hosts_);
-    if (context.scenario.is_streamed) backup_.emplace(context);
+    if (context.scenario.is_streamed) backup_ = std::make_unique<BackupProcess>(context);
   }
 
   RootProcess& get_root() { return *root_; }
+  // The scenario must be streamed.
+  BackupProcess& get_backup() { return *backup_; }
 
   // A node has no daemon before its spawn, and two after a doubled spawn.
   std::vector<DaemonProcess*> find_daemons(NodeIndex node) {
@@ -118,7 +120,7 @@ class Cluster {
   Context& context_;
   test::SimulatedHosts hosts_;
   std::unique_ptr<RootProcess> root_;
-  std::optional<BackupProcess> backup_;
+  std::unique_ptr<BackupProcess> backup_;
   std::multimap<NodeIndex, std::unique_ptr<DaemonProcess>> daemons_;
   std::map<NodeIndex, Successor> successors_;
   std::function<void()> on_successor_;

@@ -78,6 +78,22 @@ void add_mass_failure_after_stream(Builder& builder) {
                     Trigger{.event = Trigger::Event::kFrameSent, .frame_name = "RecordBatch"});
 }
 
+// The backup dies or pauses during or after the first upload. The reads, and with them the mass
+// failure, begin once a repair has had time to end.
+void add_mass_failure_after_backup_fault(Builder& builder) {
+  Random& random = builder.random;
+  add_mass_failure_after_stream(builder);
+  builder.scenario.workload.read_delay = 15s;
+  const Trigger trigger{.event = Trigger::Event::kFrameSent,
+                        .frame_name = "BackupOffer",
+                        .delay = random.draw_duration(random.draw_boolean(40) ? 5ms : 3000ms)};
+  const bool is_pause = random.draw_boolean(50);
+  std::vector<Fault>& faults = builder.scenario.faults;
+  faults.insert(faults.begin(), {.kind = is_pause ? kPauseBackup : kReplaceBackup,
+                                 .trigger = trigger,
+                                 .duration = random.draw_duration(20s)});
+}
+
 // The job must be large enough for the default to stream.
 void select_default_fence(Scenario& scenario) {
   scenario.has_default_fence = true;
@@ -105,6 +121,7 @@ std::map<std::string, Case> make_cases() {
                                     {"long-outage", add_long_outage}};
   cases["stream"] = add_stream_faults;
   cases["stream-mass-failure"] = add_mass_failure_after_stream;
+  cases["stream-backup-fault"] = add_mass_failure_after_backup_fault;
   for (const std::string name : {"stream", "stream-mass-failure"}) {
     cases[name + "+default"] = [add_faults = cases[name]](Builder& builder) {
       add_faults(builder);

@@ -30,8 +30,10 @@ std::string describe_fault(const Fault& fault) {
                               "delay packets",
                               "kill the launcher",
                               "pause in turn",
-                              "starve the machines"};
-  static_assert(kNames.size() == static_cast<size_t>(kStarveMachines) + 1);
+                              "starve the machines",
+                              "replace the backup",
+                              "pause the backup"};
+  static_assert(kNames.size() == static_cast<size_t>(kPauseBackup) + 1);
   return fmt::format("{} {{{}}}{}, duration {:g} s", kNames.at(static_cast<size_t>(fault.kind)),
                      (fault.targets - IndexSet::from_indexes({kRootNode})).to_string(),
                      fault.targets.contains(kRootNode) ? " and the root" : "",
@@ -148,6 +150,12 @@ void FaultInjector::apply_fault(const Fault& fault) {
         schedule_starvation(node / context_.scenario.nodes_per_machine,
                             context_.get_time() + fault.duration);
       }
+      return;
+    case kReplaceBackup:
+      cluster_.get_backup().replace_server();
+      return;
+    case kPauseBackup:
+      cluster_.get_backup().pause_for(fault.duration);
       return;
   }
 }

@@ -164,7 +164,16 @@ void SimulatedRank::handle_fence_outcome(const IndexSet& participants, Status st
                        rank_, static_cast<int>(status), lost_ranks.to_string());
   context_.notify_observers(&Observer::on_fence_returned, rank_, status, lost_ranks);
   if (status == Status::kOk) {
-    read_values(participants);
+    const Duration delay = context_.scenario.workload.read_delay;
+    const StoreReader reader(node_.store.get_segment(job_id_)->get_memory().data(), rank_);
+    if (delay == Duration::zero() || !reader.may_have_stale_ranks() ||
+        std::exchange(has_delayed_reads_, true)) {
+      read_values(participants);
+      return;
+    }
+    context_.get_scheduler().schedule_task(delay, [this, participants] {
+      if (is_running()) read_values(participants);
+    });
     return;
   }
   if (subset_index_ < get_round().subsets.size()) {

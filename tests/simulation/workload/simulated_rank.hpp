@@ -57,6 +57,7 @@ class SimulatedRank final : public test::SimulatedMessageRank {
   size_t round_index_ = 0;
   size_t subset_index_ = 0;  // past the last subset: the fence over all members
   uint32_t pending_read_count_ = 0;
+  bool has_delayed_reads_ = false;
   bool is_waiting_for_messages_ = false;
   std::map<IndexSet, uint32_t> fence_counts_;
 };

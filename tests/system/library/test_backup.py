@@ -1,5 +1,6 @@
 """The process on the launcher's host that holds a complete copy of each streamed table."""
 
+import contextlib
 import fcntl
 import json
 import re
@@ -34,7 +35,12 @@ def make_command(gate):
 
 
 def list_backups(job):
-    return [child for child in job.find_launcher().children() if child.name() == "banyan-backup"]
+    backups = []
+    for child in job.find_launcher().children():
+        with contextlib.suppress(psutil.NoSuchProcess):  # The launcher has reaped a killed one.
+            if child.name() == "banyan-backup":
+                backups.append(child)
+    return backups
 
 
 def count_received_bytes(backup):
@@ -134,7 +140,7 @@ def test_each_replaced_backup_serves_every_value(banyan, gate):
     (backup,) = wait_for_backups(job)
     for _ in range(3):
         backup.kill()
-        wait_until(lambda old=backup: list_backups(job) not in ([], [old]), "it is replaced")
+        wait_until(lambda old=backup: set(list_backups(job)) - {old}, "it is replaced")
         (backup,) = list_backups(job)
         wait_until(lambda new=backup: count_received_bytes(new) > TABLE_SIZE, "it has the table")
     check_survivors_read_every_value(job.read_stdout, gate)

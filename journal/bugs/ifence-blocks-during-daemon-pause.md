@@ -8,4 +8,6 @@
 would hold up all other participants, also without any fault. A larger socket buffer for this request fails with the default `wmem_max`, which is below one batch of fragments. A fix needs a second channel
 for the queued bytes, such as a memfd on the event socket.
 
+`banyan_prefetch` had the same wait. It is only a hint, so it now leaves its request to a later call.
+
 **Test.** `ifence_blocks_during_daemon_pause`, expected to fail.

@@ -109,7 +109,8 @@ Status Session::prefetch_ranks(const IndexSet& owners) {
   auto& builder = connection_.get_builder();
   connection_.queue_request(
       wire::rank::CreatePrefetch(builder, builder.CreateVectorOfStructs(owners.to_wire())));
-  return connection_.flush_requests();
+  connection_.write_requests();  // if the socket is full, a later call writes this hint
+  return connection_.is_connected() ? Status::kOk : Status::kDisconnected;
 }
 
 Status Session::queue_fence(uint64_t request_id, const IndexSet& participants,

@@ -1,6 +1,10 @@
 #include "cli/steps/reservation.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
 
 #include "cli/request/resource_class.hpp"
 #include "core/base/listed_indexes.hpp"
@@ -16,8 +20,30 @@ namespace {
 
 constexpr std::string_view kRetryCountVariable = "BANYAN_RETRY_COUNT";
 
+// A cleanup of /dev/shm may have removed the file, and another user may have taken its path. The
+// daemon keeps it open.
+std::string find_reservation_file(const std::string& path) {
+  struct stat status {};
+  const bool has_file = ::stat(path.c_str(), &status) == 0;
+  if (has_file && status.st_uid == ::geteuid()) return path;
+  const std::vector<std::string> environment = os::get_environment();
+  const auto daemon_pid = os::find_variable(environment, "BANYAN_DAEMON_PID").value_or("self");
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", daemon_pid), error),
+       end;
+       !error && entry != end; entry.increment(error)) {
+    if (std::error_code ignored;
+        std::filesystem::read_symlink(*entry, ignored) == path + " (deleted)" &&
+        ::stat(entry->path().c_str(), &status) == 0 && status.st_uid == ::geteuid()) {
+      return entry->path();
+    }
+  }
+  if (has_file) throw std::runtime_error("the file belongs to another user");
+  return path;
+}
+
 wire::ReservationT read_message(const std::string& path) {
-  const std::string content = os::read_private_file(path, kMaxFrameSize);
+  const std::string content = os::read_private_file(find_reservation_file(path), kMaxFrameSize);
   const auto frame = decode_frame(Bytes::copy_from(as_byte_span(content)));
   auto message = frame ? unpack_header<wire::ReservationT>(*frame) : std::nullopt;
   if (!message || !JobMap::from_blocks(message->reserved_map) ||

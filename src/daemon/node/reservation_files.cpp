@@ -64,10 +64,9 @@ void ReservationFiles::attach_rank(const Job& job, Rank /*rank*/, RankInheritanc
     contact.incarnation = entry.incarnation;
   }
   const std::string path = os::make_local_temporary_path("banyan-reservation-");
-  files_.try_emplace(job.id, path);
-  const os::FileDescriptor file(
-      os::check_result(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600),
-                       "cannot create the reservation file"));
+  os::FileDescriptor& file = files_.try_emplace(job.id, path).first->second.descriptor;
+  file.reset(os::check_result(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600),
+                              "cannot create the reservation file"));
   if (const int error_number = os::write_fully(
           file.get(), as_string_view(encode_frame(make_frame(reservation)).get_span()))) {
     throw std::system_error(error_number, std::generic_category(), "cannot write " + path);

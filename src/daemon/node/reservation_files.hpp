@@ -18,11 +18,18 @@ class ReservationFiles : public RankFrontEnd, private JobObserver {
   void detach_rank(JobId /*job_id*/, Rank /*rank*/) override {}
 
  private:
+  struct File {
+    explicit File(const std::string& path) : owner(path) {}
+
+    os::TemporaryPath owner;
+    os::FileDescriptor descriptor;  // launchers find it if a cleanup has removed the path
+  };
+
   void on_job_removed(const Job& job) override { files_.erase(job.id); }
 
   const Mesh& mesh_;
   std::vector<uint8_t> key_;
-  std::map<JobId, os::TemporaryPath> files_;
+  std::map<JobId, File> files_;
 };
 
 }  // namespace banyan

@@ -3,7 +3,6 @@
 #include "core/node.hpp"
 #include "os/scheduling/scheduling.hpp"
 #include "pmi/pmi1/pmi1_server.hpp"
-#include "pmi/pmix/client_selection.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 #include "pmi/pmix/pmix_server.hpp"
 
@@ -85,12 +84,7 @@ MpiFrontEnd::JobServers& MpiFrontEnd::find_or_create_servers(const Job& job) {
 }
 
 void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) {
-  const auto add_loader_variables = [&](std::string_view hook_entry) {
-    std::ranges::move(pmi::make_loader_variables(job.spec, rank, hook_entry),
-                      std::back_inserter(inheritance.environment));
-  };
   if (!job.spec.has_mpi_world) {
-    add_loader_variables("");
     // Open MPI 4 would start a daemon of its own for each rank.
     static const std::vector<std::string> default_variables{"OMPI_MCA_ess_singleton_isolated=1"};
     inheritance.default_environment = default_variables;
@@ -101,7 +95,7 @@ void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheri
   servers.pmi1.attach_rank(rank, inheritance.add_socket("PMI_FD"));
   inheritance.environment.push_back("PMI_RANK=" + std::to_string(rank));
   inheritance.environment.push_back("PMIX_RANK=" + std::to_string(rank));
-  add_loader_variables(servers.pmix.get_hook_entry());
+  inheritance.hook_entry = servers.pmix.get_hook_entry();
   if (machine_node_count_ > 1 && job.local_ranks.size() < job.map.get_rank_count()) {
     std::ranges::move(servers.pmix.separate_backing_directories(rank),
                       std::back_inserter(inheritance.environment));

@@ -31,6 +31,7 @@ struct RankInheritance {
   std::vector<std::span<const std::string>> shared_environments;
   // Likewise, but a variable of the job or of the rank's program takes precedence.
   std::span<const std::string> default_environment;
+  std::string hook_entry;                                    // for pmi::update_loader_variables
   std::vector<std::string> environment;                      // NAME=VALUE
   std::shared_ptr<const os::FileDescriptor> standard_input;  // nullptr: /dev/null
 };

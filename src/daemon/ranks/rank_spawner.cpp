@@ -1,5 +1,7 @@
 #include "daemon/ranks/rank_spawner.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <csignal>
 #include <filesystem>
@@ -8,8 +10,10 @@
 #include "core/base/placeholders.hpp"
 #include "daemon/rank_environment/task_prolog.hpp"
 #include "os/io/io.hpp"
+#include "os/io/random.hpp"
 #include "os/process/environment.hpp"
 #include "os/scheduling/scheduling.hpp"
+#include "pmi/pmix/client_selection.hpp"
 
 namespace banyan {
 namespace {
@@ -59,6 +63,15 @@ void prepend_library_directory(const std::string& directory, std::string_view li
     entry.append(directory).append(library_path.empty() ? "" : ":");
   }
   os::set_variable(environment, entry.append(library_path));
+}
+
+// Ranks pass LD_LIBRARY_PATH on to programs that run after the job, when another user can create
+// the private parent of `directory`. That user cannot learn the name of this link.
+std::filesystem::path create_secret_link(const std::filesystem::path& directory) {
+  const auto link = directory.parent_path() / fmt::format("lib-{:016x}", os::generate_random_id());
+  std::error_code error;
+  std::filesystem::create_symlink(directory.filename(), link, error);
+  return error ? directory : link;
 }
 
 std::vector<std::string> get_rank_arguments(const wire::ProgramT& program, Rank rank) {
@@ -120,7 +133,8 @@ void RankSpawner::use_broadcast_files(const std::string& directory) {
     const std::string_view library_path =
         os::find_variable(program.spec.environment, "LD_LIBRARY_PATH")
             .value_or(os::find_variable(job_environment_, "LD_LIBRARY_PATH").value_or(""));
-    program.library_directory = executable.parent_path().replace_filename("lib");
+    program.library_directory =
+        create_secret_link(executable.parent_path().replace_filename("lib"));
     prepend_library_directory(program.library_directory, library_path, program.spec.environment);
   }
 }
@@ -204,6 +218,7 @@ RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlo
   try {
     if (!staged.task_prolog.empty()) {
       run_task_prologs(staged.task_prolog, staged.options, slots, staged.prolog_stop_token);
+      pmi::update_loader_variables(staged.options.environment, staged.inheritance.hook_entry);
       if (auto& environment = staged.options.environment; !staged.library_directory.empty()) {
         prepend_library_directory(staged.library_directory,
                                   os::find_variable(environment, "LD_LIBRARY_PATH").value_or(""),
@@ -243,6 +258,7 @@ std::vector<std::string> RankSpawner::make_shared_environment(
   append_missing_variables(all, OutputSettings::get_default_variables());
   OutputSettings::add_python_variables(all);
   all.erase(all.begin(), all.begin() + rank_variable_count);
+  pmi::update_loader_variables(all, inheritance.hook_entry);
   return all;
 }
 

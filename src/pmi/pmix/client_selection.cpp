@@ -1,6 +1,7 @@
 #include "pmi/pmix/client_selection.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <filesystem>
 
@@ -14,16 +15,24 @@ namespace {
 // Release 0.4.0 has put this into LD_AUDIT, and so into the environments of stored jobs.
 constexpr std::string_view kAuditEntrySuffix = "/lib/banyan/audit/$PLATFORM/module.so";
 
-// Removes the entries of `list` that end with `suffix`. The loader splits it at `separators`.
-std::string remove_entries(std::string_view list, const char* separators, std::string_view suffix) {
-  std::string result;
+// Replaces the entries that end with `suffix` by new_entry, in the list of the variable `name`. The
+// loader splits that at `separators`.
+void replace_entries(std::vector<std::string>& environment, std::string_view name,
+                     const char* separators, std::string_view suffix, std::string_view new_entry) {
+  std::string_view list = os::find_variable(environment, name).value_or("");
+  if (new_entry.empty() && list.find(suffix) == std::string_view::npos) return;
+  std::vector<std::string_view> entries;
   while (!list.empty()) {
     const std::string_view entry = list.substr(0, list.find_first_of(separators));
     list.remove_prefix(std::min(list.size(), entry.size() + 1));
-    if (entry.empty() || entry.ends_with(suffix)) continue;
-    result.append(result.empty() ? "" : ":").append(entry);
+    if (!entry.empty() && !entry.ends_with(suffix)) entries.push_back(entry);
   }
-  return result;
+  if (!new_entry.empty()) entries.push_back(new_entry);
+  if (entries.empty()) {
+    os::remove_variable(environment, name);
+  } else {
+    os::set_variable(environment, fmt::format("{}={}", name, fmt::join(entries, ":")));
+  }
 }
 
 }  // namespace
@@ -40,28 +49,10 @@ std::string find_hook_entry() {
   return directory + kHookEntrySuffix;
 }
 
-std::vector<std::string> make_loader_variables(const wire::JobSpecT& spec, Rank rank,
-                                               std::string_view hook_entry) {
-  const wire::ProgramT& program = *spec.programs.at(get_program_index(spec.programs, rank));
-  const auto get_value = [&](std::string_view name) {
-    const auto value = os::find_variable(program.environment, name);
-    return value ? *value : os::find_variable(spec.environment, name).value_or("");
-  };
-  std::vector<std::string> variables;
-  const std::string_view libraries = get_value("LD_PRELOAD");
-  if (!hook_entry.empty() || libraries.find(kHookEntrySuffix) != std::string_view::npos) {
-    const std::string rest = remove_entries(libraries, ": ", kHookEntrySuffix);
-    const char* separator = rest.empty() || hook_entry.empty() ? "" : ":";
-    variables.push_back(fmt::format("LD_PRELOAD={}{}{}", rest, separator, hook_entry));
-  }
-  const std::string_view modules = get_value("LD_AUDIT");
-  if (modules.find(kAuditEntrySuffix) != std::string_view::npos) {
-    variables.push_back("LD_AUDIT=" + remove_entries(modules, ":", kAuditEntrySuffix));
-  }
-  if (!spec.has_mpi_world && !get_value(kClientSocketVariable).empty()) {
-    variables.push_back(fmt::format("{}=", kClientSocketVariable));
-  }
-  return variables;
+void update_loader_variables(std::vector<std::string>& environment, std::string_view hook_entry) {
+  replace_entries(environment, "LD_PRELOAD", ": ", kHookEntrySuffix, hook_entry);
+  replace_entries(environment, "LD_AUDIT", ":", kAuditEntrySuffix, "");
+  if (hook_entry.empty()) os::remove_variable(environment, kClientSocketVariable);
 }
 
 }  // namespace banyan::pmi

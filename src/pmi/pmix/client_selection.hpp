@@ -5,17 +5,14 @@
 #include <string_view>
 #include <vector>
 
-#include "pmi/job_layout.hpp"
-
 namespace banyan::pmi {
 
 // The hook's entry in LD_PRELOAD, or an empty string if it is not installed beside this executable.
 // Throws std::system_error.
 std::string find_hook_entry();
 
-// The variables that replace those of `rank` in `spec`, so that its loader gets `hook_entry`, which
-// may be empty, and nothing of another launch.
-std::vector<std::string> make_loader_variables(const wire::JobSpecT& spec, Rank rank,
-                                               std::string_view hook_entry);
+// Gives the loader of a rank with `environment` hook_entry, which may be empty, and nothing of
+// another launch.
+void update_loader_variables(std::vector<std::string>& environment, std::string_view hook_entry);
 
 }  // namespace banyan::pmi

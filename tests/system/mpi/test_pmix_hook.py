@@ -137,6 +137,13 @@ def test_program_behind_a_wrapper_gets_the_client(mpi, pmix_program, wrapper):
     assert_own_client(mpi, *wrapper, pmix_program)
 
 
+def test_program_after_a_task_prolog_gets_the_client(mpi, tmp_path, pmix_program):
+    prolog = tmp_path / "prolog"
+    prolog.write_text("#!/bin/sh\necho export LD_PRELOAD=libm.so.6\n")
+    prolog.chmod(0o755)
+    assert_own_client(mpi, "--task-prolog", prolog, pmix_program)
+
+
 def test_each_exec_function_keeps_arguments_and_restores_the_hook(mpi, tmp_path):
     source = """
         #define _GNU_SOURCE

@@ -153,12 +153,18 @@ void JobCoordinator::add_report_handlers() {
                                   IndexSet::from_wire(report.ranks) - run->job.dead_ranks);
     run->has_unsaved_failures = true;
   });
-  reports.add_handler<wire::AbortPendingT>([this](NodeIndex, const wire::AbortPendingT& report) {
-    JobRun* run = runs_.find_run(report.job_id);
-    if (run == nullptr || std::exchange(run->has_pending_abort, true)) return;
-    tree_.announcer.announce_frame(run->job.map.get_all_nodes(), make_frame(report),
-                                   Durability::kTransient);
-  });
+  reports.add_handler<wire::AbortPendingT>(
+      [this](NodeIndex origin, const wire::AbortPendingT& report) {
+        JobRun* run = runs_.find_run(report.job_id);
+        if (run == nullptr || std::exchange(run->has_pending_abort, true)) return;
+        run->failures.add_pending_abort({.kind = wire::FailureKind::Rank,
+                                         .text = describe_abort(report.exit_code, report.message),
+                                         .nodes = IndexSet::from_indexes({origin}).to_wire(),
+                                         .rank = report.rank},
+                                        tree_.reporter.get_report_time());
+        tree_.announcer.announce_frame(run->job.map.get_all_nodes(), make_frame(report),
+                                       Durability::kTransient);
+      });
   reports.add_handler<wire::AbortJobT>([this](NodeIndex origin, const wire::AbortJobT& request) {
     failure_handler_.handle_node_error(origin, request);
   });

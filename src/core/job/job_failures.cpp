@@ -10,6 +10,11 @@ namespace {
 
 using Kind = wire::FailureKind;
 
+constexpr std::string_view kAbortCausePrefix = "aborted the job with code ";
+// How far a cause can follow its min_offset_us: a loss is declared within this time of the node's
+// last answer.
+constexpr std::chrono::seconds kMaxOffsetError{10};
+
 // Arithmetic on the result cannot overflow.
 Duration to_bounded_duration(uint64_t duration_us) {
   return Duration(std::min<uint64_t>(duration_us, Duration::max().count() / 4));
@@ -44,6 +49,11 @@ std::string describe_failure(const wire::FailureT& failure, const JobMap& map,
 }
 
 }  // namespace
+
+std::string describe_abort(int exit_code, const std::string& message) {
+  return fmt::format("{}{}{}{}", kAbortCausePrefix, exit_code, message.empty() ? "" : ": ",
+                     message);
+}
 
 void JobFailures::restore_record(const wire::FailureRecordT& record) {
   lost_nodes_ = IndexSet::from_wire(record.lost_nodes);
@@ -117,11 +127,16 @@ void JobFailures::add_failure_age(NodeIndex origin, const wire::FailureT& failur
   if (!inherited_cause_) return;
   for (const wire::SyncPointOffset& offset : report.failure_offsets) {
     const auto min_offset_us = inherited_cause_->min_offset_us;
-    if (min_offset_us && offset.sync_point_id() == inherited_cause_->sync_point_id &&
-        offset.offset_us() < *min_offset_us) {
-      discard_inherited_cause(to_bounded_duration(static_cast<uint64_t>(*min_offset_us) -
-                                                  static_cast<uint64_t>(offset.offset_us())));
+    if (!min_offset_us || offset.sync_point_id() != inherited_cause_->sync_point_id) continue;
+    const uint64_t difference_us =
+        static_cast<uint64_t>(offset.offset_us()) - static_cast<uint64_t>(*min_offset_us);
+    if (offset.offset_us() < *min_offset_us) {
+      discard_inherited_cause(to_bounded_duration(-difference_us));
       return;
+    }
+    if (to_bounded_duration(difference_us) < kMaxOffsetError &&
+        (!unordered_failure_ || time < unordered_failure_->time)) {
+      unordered_failure_ = TimedFailure{failure, time};
     }
   }
   // The node has measured `age` after its repeated report was handled.
@@ -152,7 +167,9 @@ void JobFailures::add_loss(wire::FailureT failure, TimePoint now,
   // A node's own report of a failure acknowledges the first one too.
   const bool has_acknowledged = is_acknowledged_ || acknowledging_nodes_.contains(nodes);
   const TimePoint cutoff_time = std::max(last_answer_time, silence_time).value_or(TimePoint::min());
-  losses_.push_back({{std::move(failure), now}, has_acknowledged ? TimePoint::max() : cutoff_time});
+  losses_.push_back({{std::move(failure), now},
+                     has_acknowledged ? TimePoint::max() : cutoff_time,
+                     !silence_time});
 }
 
 void JobFailures::set_end_trigger(const wire::FailureT& failure) {
@@ -181,6 +198,23 @@ const wire::FailureT& JobFailures::select_cause() const {
   const auto loss = std::ranges::find_if(
       losses_, [&](const Loss& entry) { return entry.cutoff_time < first->time; });
   return loss == losses_.end() ? first->failure : loss->declaration.failure;
+}
+
+const wire::FailureT* JobFailures::find_concurrent_failure() const {
+  if (inherited_cause_) return unordered_failure_ ? &unordered_failure_->failure : nullptr;
+  if (!earliest_) return nullptr;
+  const wire::FailureT* cause = &select_cause();
+  if (cause == &earliest_->failure) {
+    const bool follows_abort = cause->kind == Kind::Rank && pending_abort_ &&
+                               pending_abort_->time < earliest_->time &&
+                               !cause->text.starts_with(kAbortCausePrefix);
+    return follows_abort ? &pending_abort_->failure : nullptr;
+  }
+  const bool precedes_declaration = std::ranges::any_of(losses_, [&](const Loss& loss) {
+    return cause == &loss.declaration.failure && loss.is_crash &&
+           earliest_->time < loss.declaration.time;
+  });
+  return precedes_declaration ? &earliest_->failure : nullptr;
 }
 
 wire::FailureT JobFailures::get_cause() const {
@@ -212,8 +246,13 @@ std::string JobFailures::format_reason(const JobMap& map,
     reason += fmt::format(", then {}{}", is_loss ? "" : "lost ",
                           describe_loss(other_lost_nodes, map, describe_nodes));
   }
+  const wire::FailureT* concurrent_failure = find_concurrent_failure();
+  if (concurrent_failure != nullptr && !is_same_failure(cause, *concurrent_failure)) {
+    reason += "; possibly earlier: " + describe_failure(*concurrent_failure, map, describe_nodes);
+  }
   if (!cause.ends_job && end_trigger_ && end_trigger_->kind != Kind::NodeLoss &&
-      !is_same_failure(cause, *end_trigger_)) {
+      !is_same_failure(cause, *end_trigger_) &&
+      (concurrent_failure == nullptr || !is_same_failure(*concurrent_failure, *end_trigger_))) {
     reason += "; the job was then ended: " + describe_failure(*end_trigger_, map, describe_nodes);
   }
   return reason;

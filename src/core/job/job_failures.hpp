@@ -8,6 +8,8 @@
 //      a silent node that is known not to have.
 //   3. The cause that an earlier root has recorded yields only to a failure that is proven earlier.
 //      No two hosts' clocks are compared, only the times since a sync point (sync_points.hpp).
+//
+// Where the times prove no order, the message also names the failure that may have come first.
 #pragma once
 
 #include <functional>
@@ -30,6 +32,9 @@ inline constexpr std::chrono::milliseconds kMinAgeLead{25};
 // Allows for two hosts' clock rates that differ by 1,000 ppm.
 inline constexpr int kClockDriftDivisor = 1000;
 
+// The text of a rank's failure.
+std::string describe_abort(int exit_code, const std::string& message);
+
 using NodeDescriber = std::function<std::string(const IndexSet& nodes)>;
 
 // All times are on this root's clock.
@@ -50,6 +55,10 @@ class JobFailures {
   // `report_time` is not before the failure. Returns whether make_record may have changed.
   bool add_node_failure(NodeIndex origin, const wire::FailureT& failure, TimePoint report_time,
                         TimePoint now);
+  // The first abort, whose announcement has arrived at `time`. Its failure is reported later.
+  void add_pending_abort(wire::FailureT failure, TimePoint time) {
+    pending_abort_ = TimedFailure{std::move(failure), time};
+  }
   // Replaces an earlier failure of the same child job.
   void add_child_failure(const wire::FailureT& failure, TimePoint time);
   // For a failure that has been added.
@@ -73,7 +82,8 @@ class JobFailures {
   wire::FailureT get_cause() const;
   // Orders the failures of different jobs.
   wire::FailureTime get_failure_time() const;
-  // The cause, the other lost nodes, and what ended a job that had outlived its cause.
+  // The cause, the other lost nodes, what ended a job that had outlived its cause, and a failure
+  // that may have preceded the cause.
   std::string format_reason(const JobMap& map, const NodeDescriber& describe_nodes) const;
 
  private:
@@ -84,11 +94,14 @@ class JobFailures {
   struct Loss {
     TimedFailure declaration;
     TimePoint cutoff_time;  // a rank's failure after it yields to the loss
+    bool is_crash = false;  // the nodes may have lived until the declaration
   };
 
   // Returns whether it is the earliest so far.
   bool merge_failure(const wire::FailureT& failure, TimePoint time);
   const wire::FailureT& select_cause() const;
+  // Null if select_cause is proven to precede every failure that is no loss.
+  const wire::FailureT* find_concurrent_failure() const;
   void set_min_offset(wire::FailureT& failure, TimePoint time) const;
   void discard_inherited_cause(Duration lead);
 
@@ -104,6 +117,7 @@ class JobFailures {
   std::map<std::string, IndexSet> error_nodes_;  // by the text of a NodeError
   // Of each rank, the first failure that has a status. It completes one with kUnknownExitCause.
   std::map<Rank, wire::FailureT> rank_exits_;
+  std::optional<TimedFailure> pending_abort_;
   bool is_acknowledged_ = false;
   std::optional<wire::FailureT> end_trigger_;
 
@@ -112,6 +126,9 @@ class JobFailures {
   // When each node that has reported that cause repeated its report to this root.
   std::map<NodeIndex, TimePoint> repeat_times_;
   std::optional<TimePoint> inherited_lower_bound_;
+  // The earliest failure that has preceded EndJob, and that its offset does not order with that
+  // cause.
+  std::optional<TimedFailure> unordered_failure_;
 };
 
 }  // namespace banyan

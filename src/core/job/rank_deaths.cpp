@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "core/base/invariant.hpp"
+#include "core/job/job_failures.hpp"
 #include "core/job/job_runner.hpp"
 
 namespace banyan {
@@ -78,8 +79,7 @@ void JobRunner::on_rank_aborted(JobId job_id, Rank rank, int exit_code,
   run->events.add_failure({.job_id = job_id,
                            .rank = rank,
                            .exit_status = get_failure_status(exit_code),
-                           .cause = fmt::format("aborted the job with code {}{}{}", exit_code,
-                                                message.empty() ? "" : ": ", message),
+                           .cause = describe_abort(exit_code, message),
                            .ends_job = true});
 }
 

@@ -322,7 +322,7 @@ TEST_P(JobProtocolTest, DelayedFailureAfterANodesLastAnswerDoesNotReplaceItsLoss
   cluster.get_scheduler().run_for(500ms);
   cluster.declare_dead(IndexSet::from_indexes({8}));
   EXPECT_EQ(wait_for_result().reason,
-            "lost host8 (node 8) with rank 8; the job was then ended: rank 2 on host2 (node 2) "
+            "lost host8 (node 8) with rank 8; possibly earlier: rank 2 on host2 (node 2) "
             "exited with status 3");
 }
 
@@ -386,6 +386,16 @@ TEST_P(JobProtocolTest, AbortPrecedesAnExitOnANodeThatHasNotLearnedOfIt) {
   cluster.get_scheduler().run_for(100ms);
   nodes[2].runner.on_rank_aborted(kJobId, 2, 7, "");
   EXPECT_EQ(wait_for_result(2s).exit_status, 7);
+}
+
+TEST_P(JobProtocolTest, NamesAnAbortThatMayHavePrecededAnExit) {
+  launch_job();
+  nodes[2].runner.report_pending_abort({.job_id = kJobId, .rank = 2, .exit_code = 7});
+  cluster.get_scheduler().run_for(150ms);
+  nodes[8].exit_rank({.exit_code = 3});
+  EXPECT_EQ(wait_for_result().reason,
+            "rank 8 on host8 (node 8) exited with status 3; possibly earlier: rank 2 on host2 "
+            "(node 2) aborted the job with code 7");
 }
 
 TEST_P(JobProtocolTest, SaysWhatEndedAJobThatHadOutlivedADeath) {
@@ -487,13 +497,14 @@ class JobFailoverTest : public testing::TestWithParam<uint32_t> {
   static constexpr NodeIndex kFailingNode = 2;  // below node 0
 
   struct TestRoot {
-    TestRoot(Mesh& mesh, std::optional<int>& exit_status)
+    TestRoot(Mesh& mesh, std::optional<wire::JobFinishedT>& job_result)
         : tree(mesh),
           coordinator(tree, job_table,
                       {.send_to_launcher =
-                           [&exit_status](JobId, const Frame& frame) {
-                             const auto* result = get_header<wire::JobFinished>(frame);
-                             if (result != nullptr) exit_status = result->exit_status();
+                           [&job_result](JobId, const Frame& frame) {
+                             if (auto result = unpack_header<wire::JobFinishedT>(frame)) {
+                               job_result = std::move(result);
+                             }
                            },
                        .get_host_name = [](NodeIndex) { return "host"; },
                        .get_suspects = [] { return IndexSet(); },
@@ -506,7 +517,7 @@ class JobFailoverTest : public testing::TestWithParam<uint32_t> {
   };
 
   JobFailoverTest() {
-    roots.emplace_back(cluster.get_mesh(kRootNode), exit_status);
+    roots.emplace_back(cluster.get_mesh(kRootNode), job_result);
     for (NodeIndex node = 0; node < kNodeCount; ++node) {
       nodes.emplace_back(cluster.get_mesh(node), 1ms);
     }
@@ -523,7 +534,7 @@ class JobFailoverTest : public testing::TestWithParam<uint32_t> {
   }
 
   void replace_root(std::function<void()> on_recovered = [] {}) {
-    TestRoot& root = roots.emplace_back(cluster.replace_root(), exit_status);
+    TestRoot& root = roots.emplace_back(cluster.replace_root(), job_result);
     root.tree.recover_state([&root] { root.coordinator.restore_jobs(); }, std::move(on_recovered));
     cluster.publish_successor();
   }
@@ -541,13 +552,13 @@ class JobFailoverTest : public testing::TestWithParam<uint32_t> {
     run_for(1500ms);
     replace_root();
     run_for(3s);
-    return exit_status;
+    return job_result ? std::optional(job_result->exit_status) : std::nullopt;
   }
 
   test::SimulatedMeshCluster cluster{
       {.node_count = kNodeCount, .seed = GetParam(), .is_resident = true}};
   std::deque<TestNode> nodes;
-  std::optional<int> exit_status;
+  std::optional<wire::JobFinishedT> job_result;
   std::deque<TestRoot> roots;
 };
 
@@ -573,6 +584,15 @@ TEST_P(JobFailoverTest, KillPrecedesALaterFailureWhicheverSyncPointIsSlow) {
   cluster.pause_node(GetParam() % 2 == 0 ? kFailingNode : 0, 2s);
   run_for(2600ms);
   EXPECT_EQ(order_failure_and_kill(-1ms), 143);
+}
+
+TEST_P(JobFailoverTest, NamesAFailureWhoseLeadIsTooSmallToProve) {
+  submit_job({0, kNodeCount});
+  run_for(1s);
+  EXPECT_EQ(order_failure_and_kill(5ms), 143);
+  EXPECT_THAT(
+      job_result.value_or(wire::JobFinishedT()).reason,
+      testing::StartsWith("killed; possibly earlier: rank " + std::to_string(kFailingNode)));
 }
 
 TEST_P(JobFailoverTest, JobOnOneNodeStartsWithoutASecondCommit) {

@@ -181,6 +181,17 @@ void ClientSessions::end_session(SubmissionId submission_id) {
   queue_.get_ledger().release_submission(submission_id);
 }
 
+// A launcher in a rank is stopped with that rank's job, and so is its relay, which would reconnect.
+bool ClientSessions::is_launcher_stopped(SubmissionId submission_id) const {
+  const JobLedger::Submission* submission = queue_.get_ledger().find_submission(submission_id);
+  if (submission == nullptr) return false;
+  for (const JobId job_id : submission->job_ids) {
+    const auto& spec = queue_.get_ledger().find_job(job_id)->spec;
+    if (spec) return root_.jobs.get_child_jobs().is_suspended(spec->parent_job_id);
+  }
+  return false;
+}
+
 void ClientSessions::check_sessions() {
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     const SubmissionId submission_id = entry->first;
@@ -190,6 +201,11 @@ void ClientSessions::check_sessions() {
       for (const JobId job_id : std::exchange(session.killed_jobs, {})) {
         queue_.discard_output(job_id, /*is_blocked=*/true);
       }
+    }
+    if (is_launcher_stopped(submission_id)) {
+      session.absence_count = 0;
+      session.max_absence_count = client_timing::kSearchTimeout / kHeartbeatInterval;
+      continue;
     }
     if (get_silence_count(session) == kRecordedAbsenceCount) save_absence(submission_id);
     if (session.link != 0) continue;

@@ -49,6 +49,7 @@ class ClientSessions {
   };
 
   uint32_t get_silence_count(const Session& session) const;
+  bool is_launcher_stopped(SubmissionId submission_id) const;
   void save_absence(SubmissionId submission_id);
   void resume_jobs(LinkId link, SubmissionId submission_id);
   void abandon_jobs(SubmissionId submission_id);

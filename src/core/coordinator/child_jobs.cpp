@@ -26,6 +26,18 @@ bool ChildJobs::can_have_children(JobId job_id) const {
          !run->is_finish_deferred;
 }
 
+bool ChildJobs::is_suspended(JobId job_id) const {
+  const JobRun* run = runs_.find_run(job_id);
+  return run != nullptr && run->is_suspended;
+}
+
+void ChildJobs::save_suspension(JobId job_id) {
+  JobRun* run = runs_.find_run(job_id);
+  if (run == nullptr) return;
+  records_.save_record(*run);
+  for (const JobRun* child : runs_.list_children(*run)) save_suspension(child->job.id);
+}
+
 bool ChildJobs::is_request_open(NodeIndex origin, const wire::SpawnRequestT& request) const {
   const JobRun* run = runs_.find_run(request.job_id);
   if (run == nullptr || tree_.mesh.get_view().dead_nodes.contains(origin)) return false;

@@ -37,6 +37,10 @@ class ChildJobs {
 
   // The parent of a submitted child must pass this check.
   bool can_have_children(JobId job_id) const;
+  // Whether SIGSTOP has stopped the run, and so the launchers that its ranks have started.
+  bool is_suspended(JobId job_id) const;
+  // Lets a new root know that of a run and its descendants.
+  void save_suspension(JobId job_id);
   void end_children(JobId job_id, int signal_number = SIGTERM);
   // Whether the request's job and node exist, and no root has passed it to one of the next two.
   bool is_request_open(NodeIndex origin, const wire::SpawnRequestT& request) const;

@@ -70,7 +70,7 @@ struct JobRun {
   IndexSet nodes_with_pending_exit;      // as in RanksFailed
   bool is_end_deferred = false;          // as in the last DeferEnd
   bool has_deferral_expired = false;     // until nodes_with_pending_exit is empty
-  bool is_suspended = false;             // by this root
+  bool is_suspended = false;             // by SIGSTOP
   std::optional<int> due_signal_number;  // of a failure that ends the job
   IndexSet killed_nodes;                 // as in JobDrained
   Duration launch_timeout{};

@@ -35,6 +35,7 @@ void RunRecords::save_record(JobRun& run) {
   record.warnings = std::make_unique<wire::WarningRecordT>(run.warnings.make_record());
   if (run.preparation_time) record.preparation_time_us = run.preparation_time->count();
   record.rendezvous_port = run.rendezvous_port;
+  record.is_suspended = run.is_suspended;
   record.family = run.family.make_record();
   record.end_signal_number = run.end_signal_number;
   record.is_end_requested = run.is_end_requested;
@@ -112,6 +113,7 @@ void RunRecords::restore_state(JobRun& run, const wire::JobRecordT& record) {
     run.failures.set_sync_point(/*id=*/0, run.creation_time + *run.preparation_time);
   }
   run.rendezvous_port = record.rendezvous_port;
+  run.is_suspended = record.is_suspended;
   if (record.family) run.family.restore_record(*record.family);
 }
 

@@ -25,9 +25,10 @@ bool JobSignals::signal_job(wire::SignalJobT request) const {
   if (phase == "preparing" || (phase == "ending" && stops_ranks)) return false;
   request.job_id = *run_id;
   context_.root->jobs.signal_job(request);
-  // The coordinator has stopped or continued the steps. Their launchers ignore the other signals.
-  const auto& reservation = context_.jobs.running_jobs.at(*run_id)->reservation;
-  if (reservation && request.signal_number != SIGSTOP && request.signal_number != SIGCONT) {
+  // The coordinator passes only these two on to the steps. Their launchers ignore the others.
+  if (request.signal_number == SIGSTOP || request.signal_number == SIGCONT) {
+    context_.root->jobs.get_child_jobs().save_suspension(*run_id);
+  } else if (const auto& reservation = context_.jobs.running_jobs.at(*run_id)->reservation) {
     for (const JobId step_id : reservation->step_ids) {
       request.job_id = step_id;
       signal_job(request);

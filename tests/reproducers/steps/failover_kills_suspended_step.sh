@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The root is replaced while a --reserve member is suspended. The new root kills the member's step 15 s later.
 # CONTROL=1 suspends a job without --reserve.
 . "$(dirname "$0")/../support/site.sh"

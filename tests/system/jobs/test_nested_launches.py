@@ -5,7 +5,7 @@ import signal
 import sys
 
 import pytest
-from harness import BANYAN, ResidentTree
+from harness import BANYAN, ResidentTree, wait_until
 
 PATH = {"PATH": f"{BANYAN.parent}:{os.environ['PATH']}"}
 # They identify the job or a socket or directory of it, or the harness or a shell sets them.
@@ -156,3 +156,18 @@ def test_script_can_signal_its_step(banyan, tmp_path, number):
     )
     result = banyan.run_job("--reserve", 1, "sh", "-c", script, cwd=tmp_path, environment=PATH)
     assert result.assert_success().stdout == f"{128 + number}\n"
+
+
+def test_step_of_a_stopped_detached_member_outlives_the_root(banyan, tmp_path):
+    rank_script = "touch started; until [ -e end ]; do sleep 0.05; done"
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 3, "--ppn", 1) as tree:
+        job_id = tree.start_detached_job("--reserve", 1, BANYAN, "run", "sh", "-c", rank_script)
+        wait_until((tmp_path / "started").exists, "the step runs")
+        tree.run_command("kill", "--signal", "STOP", job_id).assert_success()
+        tree.find_root().kill()
+        tree.wait_for_phases("running", "running")
+        # It expires after the launcher's 15 s for finding a new root.
+        assert tree.run_command("run", "-n", 1, "--time-limit", 18, "sleep", 60).exit_status == 124
+        (tmp_path / "end").touch()
+        tree.run_command("kill", "--signal", "CONT", job_id).assert_success()
+        tree.run_command("wait", job_id).assert_success()

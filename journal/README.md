@@ -14,6 +14,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | Waiting for a CPU counts against nobody; no declaration during a search; every node looks for a relay | [overload and search](overload-and-search.md) |
 | Children, links and views stay bounded when machines starve | [starved machines](starved-machines.md) |
 | Heartbeats report a rank's failure; the root probes relayed and overdue nodes itself | [deaths in an overload](deaths-in-an-overload.md) |
+| Deaths also travel with the heartbeats, and an expired lease only stops the ranks | [deaths on heartbeats](deaths-on-heartbeats.md) |
 | Nodes join under new indexes | [node joins](node-joins.md) |
 | A resident tree replicates its decisions and replaces its root | [failover](root-failover.md), [replicated log](replicated-log.md), [queue](job-queue.md), [throughput](job-throughput.md) |
 | Detached jobs are synced to a store, and a resume needs proof that the old tree has ended | [queue store](queue-store.md) |

@@ -191,15 +191,9 @@ IndexSet Prober::find_possible_delegates() const {
          (indirect_targets_ - find_recent_nodes(direct_rounds_));
 }
 
-// Every target has a delegate that reports, or is scanned, except in an outage. A kernel that
-// answers or refuses shows that there is none.
+// Every target has a delegate that reports, or is scanned.
 IndexSet Prober::find_scan_targets() const {
-  const IndexSet delegates = sectors_.get_silent_delegates();
-  const bool is_outage = crash_checker_.get_suspects().empty() &&
-                         std::ranges::none_of(delegates.to_vector(), [&](NodeIndex node) {
-                           return links_.has_path(node);
-                         });
-  return sectors_.get_unassigned_targets(is_outage ? IndexSet() : delegates);
+  return sectors_.get_unassigned_targets(sectors_.get_silent_delegates());
 }
 
 void Prober::update_scan_budget() {

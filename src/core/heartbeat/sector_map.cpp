@@ -71,10 +71,13 @@ IndexSet SectorMap::get_silent_delegates() const {
   return nodes;
 }
 
-// In an outage no node is responsive, and the delegates remain.
+// In an outage no node is responsive, and the delegates remain. The scan may find a node before
+// their links have recovered, so they then get as long as for a first report.
 void SectorMap::replace_silent_delegates(const IndexSet& responsive_nodes) {
   const IndexSet silent_delegates = get_silent_delegates();
-  if (silent_delegates.empty() || silent_delegates.contains(responsive_nodes)) return;
+  if (silent_delegates.empty()) return;
+  if (silent_delegates.contains(responsive_nodes)) replacement_round_ = round_ + 1 + kFirstReportTimeout;
+  if (round_ < replacement_round_) return;
   replaced_delegates_ |= silent_delegates;
   if (replaced_delegates_.contains(responsive_nodes)) replaced_delegates_ = silent_delegates;
   for (Sector& sector : sectors_) {

@@ -40,6 +40,8 @@ class ExpiryTimer {
   bool has_expired() const;
   // Does nothing after the expiry.
   void set_deadline(TimePoint deadline);
+  // Reads the wait time now, since the process may pause before the timer runs again.
+  void update_deferral() { start_timer(); }
 
  private:
   static_assert(SuspensionGrace::kDuration == kLeaseDuration);

@@ -192,6 +192,7 @@ void NodeMembership::follow_root(const Heartbeat& heartbeat, const Frame& frame)
   const auto added_time_ms = static_cast<int32_t>(
       heartbeat.cpu_wait_time_ms - std::exchange(root_wait_time_ms_, heartbeat.cpu_wait_time_ms));
   root_wait_time_ += std::chrono::milliseconds(std::max(added_time_ms, 0));
+  if (added_time_ms > 0) exit_timer_.update_deferral();
   if (heartbeat.is_view_published() && adopt_view(heartbeat.view)) {
     callbacks_.on_view(context_.view);
   }

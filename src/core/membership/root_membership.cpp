@@ -183,6 +183,10 @@ void RootMembership::advance_round() {
     update_suspects();
     stale_nodes_ = find_silent_nodes(kBypassTimeout) - get_starting_nodes();
     propose_change();
+    // Heartbeats and answers wait in the queues of starved machines, which no kernel reports.
+    if (is_overloaded()) {
+      state_.cpu_wait_time_ms += kHeartbeatInterval / std::chrono::milliseconds(1);
+    }
     if (state_.is_view_published()) {
       publish_view(bypass_policy_.choose_bypasses(get_starting_nodes(), is_overloaded()));
     }

@@ -114,8 +114,8 @@ TEST(GradualMassFailureTest, SurvivorOfFreezesIsFound) { expect_single_survivor(
 
 TEST(GradualMassFailureTest, SurvivorOfCrashesIsFound) { expect_single_survivor(Fault::kCrash); }
 
-// Known issue: the loss of all delegates' machines looks like an outage, which stops the scan.
-TEST(GradualMassFailureTest, DISABLED_SurvivorOfLostMachinesIsFound) {
+// The loss of all delegates' machines looks like an outage.
+TEST(GradualMassFailureTest, SurvivorOfLostMachinesIsFound) {
   expect_single_survivor(Fault::kLoss);
 }
 

@@ -58,6 +58,22 @@ bool JobAdmission::start_or_wait_for_slots(QueuedJob& job) {
   return true;
 }
 
+bool JobAdmission::start_unblocked_jobs(QueuedJob& job, std::vector<QueuedJob*>& jobs_without_slots) {
+  bool waits_for_runs = true;
+  std::set<SubmissionId> full_submissions;
+  for (QueuedJob* unblocked_job : dependencies_.list_unblocked_jobs(job)) {
+    const SubmissionId submission_id = unblocked_job->entry.submission_id;
+    if (unblocked_job->run_map || full_submissions.contains(submission_id)) continue;
+    if (unblocked_job->entry.spec->is_step || !start_or_wait_for_slots(*unblocked_job)) {
+      waits_for_runs = false;
+    } else if (!unblocked_job->run_map) {
+      jobs_without_slots.push_back(unblocked_job);
+      full_submissions.insert(submission_id);
+    }
+  }
+  return waits_for_runs;
+}
+
 // An owner's borrowed slots can return while it waits, if it has a spawned job that does not wait.
 bool JobAdmission::can_fit_after_spawned_jobs(std::span<QueuedJob* const> jobs,
                                               const std::set<JobId>& submitter_ids) const {
@@ -99,22 +115,20 @@ bool JobAdmission::admit_child_jobs() {
   std::set<JobId> blocked_runs;
   std::set<JobId> submitter_ids;
   std::vector<QueuedJob*> jobs_without_slots;
+  std::map<SubmissionId, bool> waits_for_runs;
   QueuedJob* newest_waiting_job = nullptr;
   for (const auto& [order, job_id] : context_.jobs.child_jobs) {
     QueuedJob& job = context_.jobs.all_jobs.at(job_id);
     const JobId parent_id = context_.find_owner_run(job.entry.spec->parent_job_id);
     if (!context_.jobs.running_jobs.contains(parent_id)) continue;
     if (!job.run_map && !job.entry.spec->is_step) {
-      bool waits_for_runs = true;
-      for (QueuedJob* unblocked_job : dependencies_.list_unblocked_jobs(job)) {
-        if (unblocked_job->run_map) continue;
-        if (unblocked_job->entry.spec->is_step || !start_or_wait_for_slots(*unblocked_job)) {
-          waits_for_runs = false;
-        } else if (!unblocked_job->run_map) {
-          jobs_without_slots.push_back(unblocked_job);
-        }
+      // The members of a submission have the same dependencies.
+      const SubmissionId submission_id = job.entry.submission_id;
+      const auto [entry, is_new] = waits_for_runs.try_emplace(submission_id);
+      if (is_new || !dependencies_.is_blocked(submission_id)) {
+        entry->second = start_unblocked_jobs(job, jobs_without_slots);
       }
-      if (!waits_for_runs) continue;
+      if (!entry->second) continue;
       if (!job.run_map) newest_waiting_job = &job;
     }
     blocked_runs.insert(parent_id);
@@ -155,8 +169,11 @@ void JobAdmission::admit_jobs(const QueuedJob* preferred_job) {
     if (job.entry.spec->is_step || !is_waiting_for_slots(job)) continue;
     if (passed_submissions.contains(job.entry.submission_id)) {
       // A member with retries would fail on the spare nodes, before the retries that lead to their
-      // drain have run. Last attempts all avoid them.
-      if (job.entry.retry_count < job.entry.spec->max_retry_count) return;
+      // drain have run. Last attempts all avoid them, and no member uses an excluded one.
+      if (spare_nodes && job.entry.retry_count < job.entry.spec->max_retry_count) {
+        spare_nodes = *spare_nodes & nodes_.get_excluded_nodes(job);
+        if (spare_nodes->empty()) return;
+      }
       continue;
     }
     if (job.is_pinned) {

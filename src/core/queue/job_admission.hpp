@@ -33,6 +33,9 @@ class JobAdmission {
   void admit_steps();
   // Returns false if the job waits for anything but slots.
   bool start_or_wait_for_slots(QueuedJob& job);
+  // Starts `job` or its dependencies as far as they fit. Returns false if one of them waits for
+  // anything but slots or a run.
+  bool start_unblocked_jobs(QueuedJob& job, std::vector<QueuedJob*>& jobs_without_slots);
   bool can_fit_after_spawned_jobs(std::span<QueuedJob* const> jobs,
                                   const std::set<JobId>& submitter_ids) const;
   bool admit_child_jobs();

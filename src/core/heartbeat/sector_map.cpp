@@ -76,7 +76,9 @@ IndexSet SectorMap::get_silent_delegates() const {
 void SectorMap::replace_silent_delegates(const IndexSet& responsive_nodes) {
   const IndexSet silent_delegates = get_silent_delegates();
   if (silent_delegates.empty()) return;
-  if (silent_delegates.contains(responsive_nodes)) replacement_round_ = round_ + 1 + kFirstReportTimeout;
+  if (silent_delegates.contains(responsive_nodes)) {
+    replacement_round_ = round_ + 1 + kFirstReportTimeout;
+  }
   if (round_ < replacement_round_) return;
   replaced_delegates_ |= silent_delegates;
   if (replaced_delegates_.contains(responsive_nodes)) replaced_delegates_ = silent_delegates;

@@ -62,7 +62,7 @@ class SectorMap {
   IndexSet late_targets_;  // with a second delegate
   IndexSet replaced_delegates_;
   Round round_ = 0;
-  Round replacement_round_ = 0;  // no silent delegate is replaced before it
+  Round replacement_round_ = 0;     // no silent delegate is replaced before it
   Round shortage_round_count_ = 0;  // consecutive rounds that ended with an unassigned sector
 };
 

@@ -58,7 +58,8 @@ bool JobAdmission::start_or_wait_for_slots(QueuedJob& job) {
   return true;
 }
 
-bool JobAdmission::start_unblocked_jobs(QueuedJob& job, std::vector<QueuedJob*>& jobs_without_slots) {
+bool JobAdmission::start_unblocked_jobs(QueuedJob& job,
+                                        std::vector<QueuedJob*>& jobs_without_slots) {
   bool waits_for_runs = true;
   std::set<SubmissionId> full_submissions;
   for (QueuedJob* unblocked_job : dependencies_.list_unblocked_jobs(job)) {

@@ -6,6 +6,7 @@
 
 #include <asio/ip/host_name.hpp>
 #include <csignal>
+#include <filesystem>
 #include <thread>
 
 #include "cli/launch/root_process.hpp"
@@ -53,6 +54,25 @@ void serve_updates(TreeClient& tree, const WriteFunction& write_update,
   });
 }
 
+// False after an error of the file system, which may be temporary.
+bool has_lost_queue(const std::string& tree_path, const TreeFile& tree, const QueueOwner& owner) {
+  const QueueDirectory directory(tree_path);
+  try {
+    if (std::filesystem::exists(directory.get_tree_path(1)) &&
+        directory.find_owner().queue_id != owner.queue_id) {
+      return true;
+    }
+    // A deleted store is written again while its tree file exists.
+    if (!std::filesystem::exists(directory.get_path())) {
+      return !std::filesystem::exists(tree_path) ||
+             read_tree_file_without_nodes(tree_path).root.incarnation != tree.root.incarnation;
+    }
+    return directory.is_superseded(owner) || directory.is_stopped(owner);
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 int run_store_process(const TreeFile& tree, const QueueOwner& owner) {
   EventLogDirectory log_directory(get_event_log_path(tree.original_path), /*is_resident=*/true);
   const auto find_tree_path = [&] { return get_tree_file_path(log_directory.resolve_log_path()); };
@@ -63,8 +83,7 @@ int run_store_process(const TreeFile& tree, const QueueOwner& owner) {
   const auto exit_unless_owner = [&] {
     if (is_connected || std::chrono::steady_clock::now() < check_time + kOwnerCheckInterval) return;
     check_time = std::chrono::steady_clock::now();
-    const QueueDirectory directory(find_tree_path());
-    if (!directory.is_owned_by(owner) || directory.is_stopped(owner)) ::_exit(0);
+    if (has_lost_queue(find_tree_path(), tree, owner)) ::_exit(0);
   };
   while (true) {
     try {

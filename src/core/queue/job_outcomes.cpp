@@ -20,6 +20,11 @@ wire::JobFinishedT make_abort_result(const wire::JobEntryT& entry, const wire::A
   result.exit_status = request.exit_status;
   result.reason = request.reason;
   result.failure_time = {};
+  // The attempt that an earlier tree has left counts, although no retry follows it.
+  if (entry.is_interrupted) {
+    result.has_started = true;
+    result.attempt_count = entry.retry_count + 1;
+  }
   return result;
 }
 
@@ -75,7 +80,7 @@ void JobOutcomes::start_time_limit(QueuedJob& job) {
         {.job_id = job.entry.job_id,
          .exit_status = kTimeLimitStatus,
          .reason = fmt::format("{}{}", kTimeLimitReason,
-                               context_.root == nullptr ? "" : " while the job was queued")});
+                               context_.root == nullptr || job.entry.is_interrupted ? "" : " while the job was queued")});
   });
 }
 
@@ -125,6 +130,8 @@ void JobOutcomes::end_run(QueuedJob& job, wire::JobFinishedT result) {
   }
   context_.schedule_admission();
 
+  job.is_withdrawn |=
+      std::exchange(job.is_start_delayed, false) && result.reason.starts_with(kAttemptTimeLimitReason);
   if (std::exchange(job.is_withdrawn, false) && !job.entry.is_cancelled) {
     job.entry.start_time_ms = 0;
     requeue_job(job);

@@ -9,7 +9,7 @@ using std::chrono::milliseconds;
 
 namespace {
 
-constexpr std::chrono::seconds kMaxStoreDelayOfAttempt{10};
+constexpr milliseconds kStartDelayCheckInterval{100};
 
 template <typename Message>
 bool replace_job_id(Frame& frame, const wire::JobEntryT& entry) {
@@ -79,20 +79,27 @@ void JobQueue::run_after_stored_start(JobId run_id, std::function<void()> task) 
     task();
     return;
   }
-  context_.recorder.run_after_store(
-      [this, run_id, task = std::move(task), start_time = context_.scheduler.get_time()] {
-        const QueuedJob* held_job = context_.jobs.find_running_job(run_id);
-        // The nodes count an attempt's time from its preparation, so a new run must replace it.
-        if (held_job != nullptr && held_job->entry.spec->attempt_time_limit_ms != 0 &&
-            context_.scheduler.get_time() - start_time > kMaxStoreDelayOfAttempt &&
-            context_.root->jobs.get_phase_name(run_id) == "preparing") {
-          outcomes_.interrupt_job({.job_id = held_job->entry.job_id,
-                                   .exit_status = kLaunchFailureStatus,
-                                   .reason = "the queue store has delayed the start"});
-        } else {
-          task();
-        }
-      });
+  context_.recorder.run_after_store([this, run_id, task = std::move(task)] {
+    // The nodes count an attempt's time from its preparation, so a new run must replace it.
+    if (const QueuedJob* held_job = context_.jobs.find_running_job(run_id);
+        held_job != nullptr && held_job->is_start_delayed) {
+      outcomes_.interrupt_job({.job_id = held_job->entry.job_id,
+                               .exit_status = kLaunchFailureStatus,
+                               .reason = "the queue store has delayed the start"});
+    } else {
+      task();
+    }
+  });
+  if (job->entry.spec->attempt_time_limit_ms != 0) check_start_delay(run_id);
+}
+
+// A store that is only slow must not restart the run, which would then never start.
+void JobQueue::check_start_delay(JobId run_id) {
+  QueuedJob* job = context_.jobs.find_running_job(run_id);
+  if (job == nullptr || context_.root->jobs.get_phase_name(run_id) != "preparing") return;
+  job->is_start_delayed = context_.recorder.is_failing();
+  if (job->is_start_delayed) return;
+  job->start_delay_timer.start(kStartDelayCheckInterval, [this, run_id] { check_start_delay(run_id); });
 }
 
 ChildAdmission::Ports JobQueue::make_child_ports() {

@@ -33,7 +33,7 @@ def hold_job(tree, *options):
     return job_id
 
 
-@pytest.mark.parametrize("option", ["--launch-timeout"])
+@pytest.mark.parametrize("option", ["--launch-timeout", "--attempt-time-limit"])
 def test_start_waits_for_the_store_beyond_a_timeout(tree, option):
     job_id = hold_job(tree, option, "2s")
     time.sleep(2.5)

@@ -76,11 +76,12 @@ void JobOutcomes::start_time_limit(QueuedJob& job) {
   job.time_limit_timer.start(milliseconds(job.entry.spec->time_limit_ms) - age, [this, &job] {
     job.entry.is_cancelled = true;
     if (job.run_map) return;
-    abort_job_throttled(
-        {.job_id = job.entry.job_id,
-         .exit_status = kTimeLimitStatus,
-         .reason = fmt::format("{}{}", kTimeLimitReason,
-                               context_.root == nullptr || job.entry.is_interrupted ? "" : " while the job was queued")});
+    abort_job_throttled({.job_id = job.entry.job_id,
+                         .exit_status = kTimeLimitStatus,
+                         .reason = fmt::format("{}{}", kTimeLimitReason,
+                                               context_.root == nullptr || job.entry.is_interrupted
+                                                   ? ""
+                                                   : " while the job was queued")});
   });
 }
 
@@ -130,8 +131,8 @@ void JobOutcomes::end_run(QueuedJob& job, wire::JobFinishedT result) {
   }
   context_.schedule_admission();
 
-  job.is_withdrawn |=
-      std::exchange(job.is_start_delayed, false) && result.reason.starts_with(kAttemptTimeLimitReason);
+  job.is_withdrawn |= std::exchange(job.is_start_delayed, false) &&
+                      result.reason.starts_with(kAttemptTimeLimitReason);
   if (std::exchange(job.is_withdrawn, false) && !job.entry.is_cancelled) {
     job.entry.start_time_ms = 0;
     requeue_job(job);

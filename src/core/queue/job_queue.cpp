@@ -99,7 +99,8 @@ void JobQueue::check_start_delay(JobId run_id) {
   if (job == nullptr || context_.root->jobs.get_phase_name(run_id) != "preparing") return;
   job->is_start_delayed = context_.recorder.is_failing();
   if (job->is_start_delayed) return;
-  job->start_delay_timer.start(kStartDelayCheckInterval, [this, run_id] { check_start_delay(run_id); });
+  job->start_delay_timer.start(kStartDelayCheckInterval,
+                               [this, run_id] { check_start_delay(run_id); });
 }
 
 ChildAdmission::Ports JobQueue::make_child_ports() {

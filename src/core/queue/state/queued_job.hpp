@@ -48,7 +48,8 @@ struct QueuedJob {
   bool needs_drained_node = false;
   std::optional<TimePoint> refusal_time;  // while the live nodes are too few for it
   bool is_withdrawn = false;              // its run was interrupted before any rank started
-  bool is_start_delayed = false;  // no rank of its run has started, because the queue store has failed
+  bool is_start_delayed =
+      false;  // no rank of its run has started, because the queue store has failed
   bool is_warning_due = false;
   int32_t priority = 0;
   bool lacks_resources = false;      // a node of its last run can never hold its ranks

@@ -131,8 +131,10 @@ void JobOutcomes::end_run(QueuedJob& job, wire::JobFinishedT result) {
   }
   context_.schedule_admission();
 
-  job.is_withdrawn |= std::exchange(job.is_start_delayed, false) &&
-                      result.reason.starts_with(kAttemptTimeLimitReason);
+  // A run that was waiting for the queue store is no attempt, whether a node or its time has ended.
+  if (std::exchange(job.is_start_delayed, false) && !result.reason.starts_with(kTimeLimitReason)) {
+    job.is_withdrawn = true;
+  }
   if (std::exchange(job.is_withdrawn, false) && !job.entry.is_cancelled) {
     job.entry.start_time_ms = 0;
     requeue_job(job);

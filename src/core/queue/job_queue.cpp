@@ -80,17 +80,20 @@ void JobQueue::run_after_stored_start(JobId run_id, std::function<void()> task) 
     return;
   }
   context_.recorder.run_after_store([this, run_id, task = std::move(task)] {
-    // The nodes count an attempt's time from its preparation, so a new run must replace it.
-    if (const QueuedJob* held_job = context_.jobs.find_running_job(run_id);
-        held_job != nullptr && held_job->is_start_delayed) {
+    QueuedJob* held_job = context_.jobs.find_running_job(run_id);
+    if (held_job == nullptr || !held_job->is_start_delayed) {
+      task();
+    } else if (held_job->entry.spec->attempt_time_limit_ms != 0) {
+      // The nodes count an attempt's time from its preparation, so a new run must replace it.
       outcomes_.interrupt_job({.job_id = held_job->entry.job_id,
                                .exit_status = kLaunchFailureStatus,
                                .reason = "the queue store has delayed the start"});
-    } else {
+    } else if (context_.root->jobs.get_phase_name(run_id) == "preparing") {
+      held_job->is_start_delayed = false;
       task();
     }
   });
-  if (job->entry.spec->attempt_time_limit_ms != 0) check_start_delay(run_id);
+  check_start_delay(run_id);
 }
 
 // A store that is only slow must not restart the run, which would then never start.

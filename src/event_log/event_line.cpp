@@ -57,8 +57,15 @@ std::string format_event_line(const Event& event, const HostNameTable& hosts, bo
             {"exit_status", event.exit_status ? Json(*event.exit_status) : Json()},
             {"message", event.message.substr(0, kMaxEventMessageSize)},
             {"source", get_source()}};
+  if (event.script_job_id != 0) line["script_job_id"] = format_id(event.script_job_id);
   if (is_substitute) line["is_substitute"] = true;
   return line.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+std::string mark_last_line(std::string_view line) {
+  Json event = Json::parse(line);
+  event["is_last"] = true;
+  return event.dump();
 }
 
 std::optional<EventLine> parse_event_line(std::string_view line) {
@@ -71,12 +78,14 @@ std::optional<EventLine> parse_event_line(std::string_view line) {
                    .type = get_text(event, "type"),
                    .job_id = get_id(event, "job_id"),
                    .submission_id = get_id(event, "submission_id"),
+                   .script_job_id = get_id(event, "script_job_id"),
                    .nodes = get_text(event, "nodes"),
                    .hosts = get_text(event, "hosts"),
                    .exit_status = has_status ? std::optional(status->get<int>()) : std::nullopt,
                    .has_exit_status_field = status != event.end(),
                    .message = get_text(event, "message"),
-                   .is_substitute = event.contains("is_substitute")};
+                   .is_substitute = event.contains("is_substitute"),
+                   .is_last = event.contains("is_last")};
 }
 
 std::set<std::string> split_event_lines(const std::string& content) {

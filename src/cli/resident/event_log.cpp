@@ -179,9 +179,11 @@ std::string read_job_events(const std::string& tree_path, const LaunchPlan& plan
   for (const JobPlan& job : plan.jobs) job_ids.insert(job.spec.job_id);
   std::vector<std::string> lines;
   for (const std::string& line : read_tree_events(tree_path, /*needs_latest_events=*/true)) {
-    const JobId job_id = parse_event_line(line).value_or(EventLine{}).job_id;
-    if (job_id == 0 ? !lines.empty() : job_ids.contains(job_id)) lines.push_back(line);
+    const EventLine event = parse_event_line(line).value_or(EventLine{});
+    if (job_ids.contains(event.script_job_id)) job_ids.insert(event.job_id);
+    if (event.job_id == 0 ? !lines.empty() : job_ids.contains(event.job_id)) lines.push_back(line);
   }
+  if (!lines.empty()) lines.back() = mark_last_line(lines.back());
   return fmt::to_string(fmt::join(lines, "\n"));
 }
 

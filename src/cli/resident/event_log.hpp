@@ -29,8 +29,8 @@ StoredOutcomes find_logged_results(const std::string& tree_path, bool is_tree_ru
 StoredOutcomes find_past_results(const std::string& tree_path, const std::set<JobId>& job_ids,
                                  bool is_tree_running);
 
-// JSON lines without the last newline: the events of the plan's jobs, and those of the tree since
-// the first of them.
+// JSON lines without the last newline: the events of the plan's jobs and their steps, and those of
+// the tree since the first of them. The last has EventLine::is_last.
 std::string read_job_events(const std::string& tree_path, const LaunchPlan& plan);
 
 // Removes each substitute line whose original is among `lines`, or that repeats another one.

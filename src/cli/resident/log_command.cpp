@@ -56,7 +56,7 @@ void wait_for_next_poll() {
   throw std::system_error(EPIPE, std::generic_category(), "cannot write to stdout");
 }
 
-// Until the run's tree has stopped.
+// Until the run or its tree has ended.
 void follow_file(const std::string& path, bool is_json) {
   if (!std::filesystem::is_regular_file(path)) throw UsageError("{} is not a file", path);
   LogTail tail([file_path = std::filesystem::canonical(path)](size_t size_bytes) {
@@ -66,7 +66,8 @@ void follow_file(const std::string& path, bool is_json) {
     const std::set<std::string> lines = filter.select_new_lines(tail.read_new_content());
     print_events(lines, is_json);
     if (lines.empty()) continue;
-    if (parse_event_line(*lines.rbegin()).value_or(EventLine{}).type == "tree_stopped") return;
+    const EventLine event = parse_event_line(*lines.rbegin()).value_or(EventLine{});
+    if (event.is_last || event.type == "tree_stopped") return;
   }
 }
 

@@ -6,6 +6,7 @@
 #include "core/admission/ensemble_sizes.hpp"
 #include "core/base/version.hpp"
 #include "core/status/status_frames.hpp"
+#include "wire/broadcast_generated.h"
 #include "wire/client_relay_generated.h"
 
 namespace banyan {
@@ -146,6 +147,13 @@ void ClientService::add_job_handlers() {
   requests_.add_handler<wire::RankInput>(
       [this](LinkId, const wire::RankInput& input, const Frame& frame) {
         queue_.send_input(input.job_id(), frame);
+      });
+  requests_.add_handler<wire::FilePart>(
+      [this](LinkId, const wire::FilePart& part, const Frame& frame) {
+        Mesh& mesh = root_.control_tree.mesh;
+        if (mesh.get_all_nodes().contains(part.node())) {
+          mesh.send_frame(part.node(), Channel::kMessage, frame);
+        }
       });
 }
 

@@ -23,6 +23,7 @@ struct Event {
   JobId job_id = 0;                // the job that it concerns, if any
   std::optional<int> exit_status;  // of "job_finished"
   uint64_t submission_id = 0;      // of the job; the members of an ensemble share it
+  JobId script_job_id = 0;         // if the job is an unfinished step: the job with --reserve
 };
 
 // For state changes, not for periodic work: a process retains a limited number of events.

@@ -18,6 +18,7 @@ void JobNotifier::send_warning(const QueuedJob& job, std::string text) const {
 
 void JobNotifier::log_job_event(const wire::JobEntryT& entry, std::string type, IndexSet nodes,
                                 const std::string& text, std::optional<int> exit_status) const {
+  const bool is_step = entry.spec && entry.spec->is_step;
   context_.decision_log.log_event(
       {.type = std::move(type),
        .message =
@@ -25,7 +26,8 @@ void JobNotifier::log_job_event(const wire::JobEntryT& entry, std::string type, 
        .nodes = std::move(nodes),
        .job_id = entry.job_id,
        .exit_status = exit_status,
-       .submission_id = entry.submission_id});
+       .submission_id = entry.submission_id,
+       .script_job_id = is_step ? context_.resolve_run_id(entry.spec->parent_job_id) : 0});
 }
 
 }  // namespace banyan

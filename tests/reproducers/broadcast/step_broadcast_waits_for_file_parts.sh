@@ -1,7 +1,6 @@
 #!/bin/bash
 # In a cold launch, a step broadcasts a 4 MiB program that only its script's host has. The other host's requests for
 # the file's parts get no answer, so the step fails at its launch timeout. CONTROL=1 runs the same job without --reserve.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/common.sh"
 export HOST_DIRECTORIES=$WORK/hosts PRIVATE_PATH=$WORK/model
 mkdir -p model hosts/a hosts/b || exit 2

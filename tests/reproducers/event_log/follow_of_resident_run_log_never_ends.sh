@@ -1,7 +1,6 @@
 #!/bin/bash
 # `log --follow FILE` never returns for the file of `run --tree --log`, even after the tree has stopped.
 # CONTROL=1 follows the file of a cold launch.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/common.sh"
 tree=(--tree "$WORK/a.tree")
 "$BANYAN" start "${tree[@]}" --local-nodes 1 || exit 2

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The --log file of a --reserve job on a resident tree lacks its steps, so it does not say which one has failed.
 # CONTROL=1 uses a cold launch.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/common.sh"
 options=(--local-nodes 2)
 [ "$CONTROL" = 1 ] || { "$BANYAN" start --tree a.tree --local-nodes 2 || exit 2; options=(--tree a.tree); }

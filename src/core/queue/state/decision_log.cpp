@@ -26,9 +26,10 @@ void DecisionLog::attach_resident_tree(ControlTree& tree) {
   for (const auto& [key, record] : tree.records.get_records()) {
     const auto entry = unpack_header<wire::EventEntryT>(record.frame);
     if (!entry) continue;
-    events[entry->sequence] = {{entry->type, entry->message, IndexSet::from_wire(entry->nodes),
-                                entry->job_id, entry->exit_status, entry->submission_id},
-                               {key, get_encoded_size(record.frame)}};
+    events[entry->sequence] = {
+        {entry->type, entry->message, IndexSet::from_wire(entry->nodes), entry->job_id,
+         entry->exit_status, entry->submission_id, entry->script_job_id},
+        {key, get_encoded_size(record.frame)}};
   }
   for (auto& [sequence, event] : events) {
     last_sequence_ = sequence;
@@ -50,7 +51,8 @@ void DecisionLog::log_event(Event event) {
                                      .nodes = event.nodes.to_wire(),
                                      .job_id = event.job_id,
                                      .exit_status = event.exit_status,
-                                     .submission_id = event.submission_id});
+                                     .submission_id = event.submission_id,
+                                     .script_job_id = event.script_job_id});
     entry = {fmt::format("event/{}", last_sequence_), get_encoded_size(frame)};
     if (!reusable_keys_.empty()) {
       entry.key = std::move(reusable_keys_.front());

@@ -25,7 +25,7 @@ JOB_SPECIFIC_PREFIXES = (
         "OMPI_MCA_btl_",
         "OMPI_MCA_osc_",
     ),
-    *("PWD", "LD_AUDIT", "LD_PRELOAD", "OMPI_COMM_WORLD_NODE_RANK"),
+    *("PWD", "OLDPWD", "SHLVL", "_=", "LD_AUDIT", "LD_PRELOAD", "OMPI_COMM_WORLD_NODE_RANK"),
 )
 SAVE_ENVIRONMENT = ("sh", "-c", "cat /proc/$$/environ >$0.$BANYAN_RANK")
 SLURM_JOB = "SLURM_JOB_ID=7 SLURM_JOB_NODELIST=a,b SLURM_TASKS_PER_NODE=3(x2)"
@@ -33,6 +33,8 @@ SLURM_JOB = "SLURM_JOB_ID=7 SLURM_JOB_NODELIST=a,b SLURM_TASKS_PER_NODE=3(x2)"
 
 def read_environment(path):
     entries = path.read_text().split("\0")
+    # The shell that submits the successor drops variables with other names.
+    entries = [entry for entry in entries if entry.partition("=")[0].isidentifier()]
     return {entry for entry in entries if not entry.startswith(JOB_SPECIFIC_PREFIXES)}
 
 

@@ -6,8 +6,6 @@
 
 namespace banyan {
 
-inline constexpr const char* kStopReason = "the tree was stopped";
-
 class TreeStopper {
  public:
   TreeStopper(Root& root, JobQueue& queue, const ClientPorts& ports, ClientLinks& links,

@@ -41,6 +41,10 @@ struct CoordinatorPorts {
   // Every node has prepared the job. Its ranks start in `task`, which may run inline.
   std::function<void(JobId, std::function<void()> task)> run_before_start =
       [](JobId, const std::function<void()>& task) { task(); };
+  // A detached job's ranks have all ended. `task` finishes it, and may run inline. Its argument is
+  // true if something outside the tree has signalled the ranks to end, so that 0 is no success.
+  std::function<void(std::function<void(bool)> task)> run_before_finish =
+      [](const std::function<void(bool)>& task) { task(false); };
   // For a restored job, whose record does not have it.
   std::function<std::vector<std::string>(JobId)> get_environment = [](JobId) {
     return std::vector<std::string>();

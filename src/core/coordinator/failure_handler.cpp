@@ -216,12 +216,17 @@ void FailureHandler::handle_launch_timeout(JobRun& run) {
 }
 
 // Every live node's ranks have succeeded in time, and only their votes were late.
-void FailureHandler::withdraw_time_limit(JobRun& run) {
-  if (run.failures.empty() || run.failures.get_cause().kind != wire::FailureKind::TimeLimit ||
-      run.is_output_discarded || !run.get_lost_nodes().empty() || run.result.child_count != 0) {
+void FailureHandler::withdraw_late_end(JobRun& run) {
+  if (run.failures.empty() || run.is_output_discarded || !run.get_lost_nodes().empty() ||
+      run.result.child_count != 0) {
     return;
   }
-  run.failures.withdraw_time_limit();
+  const wire::FailureT cause = run.failures.get_cause();
+  const bool is_stop = cause.kind == wire::FailureKind::Request && cause.text == kStopReason &&
+                       run.job.spec.is_detached;
+  if (cause.kind != wire::FailureKind::TimeLimit && !is_stop) return;
+  run.failures.withdraw_failure(wire::FailureKind::TimeLimit);
+  if (is_stop) run.failures.withdraw_failure(wire::FailureKind::Request);
   run.result.rank_states.clear();
   run.result.has_started = true;
 }

@@ -6,6 +6,7 @@
 namespace banyan {
 
 inline constexpr const char* kTimeLimitReason = "the time limit expired";
+inline constexpr const char* kStopReason = "the tree was stopped";
 inline constexpr const char* kAttemptTimeLimitReason = "the attempt time limit expired";
 
 class FailureHandler {
@@ -36,7 +37,7 @@ class FailureHandler {
   void handle_lost_nodes(JobRun& run, const IndexSet& newly_dead_nodes);
   void handle_launch_timeout(JobRun& run);
   void handle_time_limit(JobRun& run);
-  static void withdraw_time_limit(JobRun& run);
+  static void withdraw_late_end(JobRun& run);
   void abort_job(const wire::AbortJobT& request);
   void add_root_failure(JobRun& run, const wire::FailureT& failure);
   // Follows each addition to run.failures.

@@ -82,8 +82,18 @@ void JobCoordinator::add_vote_handlers() {
     JobRun* run = runs_.find_run(key.job_id);
     if (run == nullptr) return;
     results_.record_usage(*run, total);
-    if (!total.has_unsuccessful_node) FailureHandler::withdraw_time_limit(*run);
-    terminator_.finish_job(*run);
+    const auto finish_run = [this, job_id = key.job_id,
+                             is_successful = !total.has_unsuccessful_node](bool was_signalled) {
+      JobRun* drained_run = runs_.find_run(job_id);
+      if (drained_run == nullptr) return;
+      if (is_successful && !was_signalled) FailureHandler::withdraw_late_end(*drained_run);
+      terminator_.finish_job(*drained_run);
+    };
+    if (run->job.spec.is_detached) {
+      ports_.run_before_finish(finish_run);
+    } else {
+      finish_run(/*was_signalled=*/false);
+    }
   });
 }
 

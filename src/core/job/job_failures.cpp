@@ -176,9 +176,10 @@ void JobFailures::set_end_trigger(const wire::FailureT& failure) {
   if (!end_trigger_) end_trigger_ = failure;
 }
 
-void JobFailures::withdraw_time_limit() {
-  time_limit_.reset();
-  if (inherited_cause_ && inherited_cause_->kind == Kind::TimeLimit) inherited_cause_.reset();
+void JobFailures::withdraw_failure(Kind kind) {
+  if (kind == Kind::TimeLimit) time_limit_.reset();
+  if (earliest_ && earliest_->failure.kind == kind) earliest_.reset();
+  if (inherited_cause_ && inherited_cause_->kind == kind) inherited_cause_.reset();
 }
 
 const wire::FailureT& JobFailures::select_cause() const {

@@ -74,7 +74,7 @@ class JobFailures {
   void add_acknowledging_nodes(const IndexSet& nodes) { acknowledging_nodes_ |= nodes; }
   // Of the failure for which the root sends EndJob. Later calls have no effect.
   void set_end_trigger(const wire::FailureT& failure);
-  void withdraw_time_limit();
+  void withdraw_failure(wire::FailureKind kind);
 
   bool empty() const { return !inherited_cause_ && !earliest_ && !time_limit_ && losses_.empty(); }
   const IndexSet& get_lost_nodes() const { return lost_nodes_; }

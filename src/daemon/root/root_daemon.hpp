@@ -60,6 +60,7 @@ class RootDaemon {
   void watch_slurm_job(wire::SpawnMethod spawn_method);
   void watch_successor_sigterm();
   void check_slurm_termination();
+  void run_before_finish(std::function<void(bool)> task);
   void terminate_jobs(const std::string& cause);
   JobCoordinator::Ports complete_coordinator_ports(JobCoordinator::Ports ports);
   void send_to_submitter(SubmissionId submission_id, JobId job_id, const Frame& frame);
@@ -100,6 +101,8 @@ class RootDaemon {
   std::optional<StatusServer> status_server_;
   std::optional<SigtermWatch> sigterm_watch_;
   std::optional<SlurmJobMonitor> slurm_job_;
+  std::vector<std::function<void(bool)>> finish_tasks_;  // until Slurm has answered
+  bool is_terminating_ = false;
   Timer stop_report_timer_{process_.scheduler};
 };
 

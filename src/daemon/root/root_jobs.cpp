@@ -85,6 +85,9 @@ void RootDaemon::watch_slurm_job(wire::SpawnMethod spawn_method) {
           .on_termination_checked =
               [this](bool has_ended) {
                 if (has_ended) terminate_jobs("Slurm has ended the allocation");
+                for (auto& task : std::exchange(finish_tasks_, {})) {
+                  run_before_finish(std::move(task));
+                }
                 queue_.schedule_admission();
               }});
 }
@@ -100,7 +103,17 @@ void RootDaemon::check_slurm_termination() {
   if (slurm_job_ && (clients_ || !is_resident_)) slurm_job_->check_termination();
 }
 
+// A rank may exit with 0 at Slurm's SIGTERM, before the root knows that the allocation has ended.
+void RootDaemon::run_before_finish(std::function<void(bool)> task) {
+  if (!is_terminating_ && slurm_job_ && slurm_job_->is_checking_termination()) {
+    finish_tasks_.push_back(std::move(task));
+  } else {
+    task(is_terminating_);
+  }
+}
+
 void RootDaemon::terminate_jobs(const std::string& cause) {
+  is_terminating_ = true;
   if (clients_) {
     clients_->stop_tree(cause, /*keeps_queue=*/true);
   } else if (is_resident_) {
@@ -112,6 +125,7 @@ void RootDaemon::terminate_jobs(const std::string& cause) {
 
 JobCoordinator::Ports RootDaemon::complete_coordinator_ports(JobCoordinator::Ports ports) {
   ports = queue_.add_coordinator_ports(std::move(ports));
+  ports.run_before_finish = std::bind_front(&RootDaemon::run_before_finish, this);
   if (is_resident_ || !has_event_log_) return ports;
   held_results_.emplace(ports.send_to_launcher);
   ports.send_to_launcher = [this, route_frame = ports.send_to_launcher](JobId run_id,

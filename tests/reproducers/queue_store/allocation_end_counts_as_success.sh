@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A model writes a checkpoint at SIGTERM and exits with 0. Its allocation ends while it runs.
 # After the resume it must have a failed attempt and a retry, and its dependent must not start before it has completed.
 # CONTROL=1 ends the tree with `stop --keep-queue` in place of `scancel`.

@@ -11,6 +11,7 @@
 #include "cli/text/usage_error.hpp"
 #include "core/base/host_ranges.hpp"
 #include "os/io/liveness_lock.hpp"
+#include "queue_store/file_names.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -96,13 +97,27 @@ std::optional<std::string> find_sign_of_life(const std::string& tree_path, const
                    tree_path);
 }
 
+// The queue, with its hosts only if `tree` has stored them. They may be those of an earlier tree.
+StoredQueue read_queue_of_tree(const QueueDirectory& directory, const QueueOwner& owner,
+                               const TreeFile& tree) {
+  StoredQueue queue = directory.read_queue(owner);
+  const auto snapshots = list_store_files(directory.get_path(), {"jobs", "final"});
+  if (snapshots.empty()) return queue;
+  const QueueOwner writer{owner.queue_id, static_cast<uint32_t>(snapshots.back().numbers.front())};
+  if (!std::filesystem::exists(directory.get_tree_path(writer.generation)) ||
+      parse_tree_file(directory.read_tree_file(writer)).root.incarnation != tree.root.incarnation) {
+    queue.hosts.clear();
+  }
+  return queue;
+}
+
 // Returns the claim. A firewall can fake refusals, so the claim precedes the wait: a tree that is
 // running after all can start no detached job, and stops when it sees the claim.
 QueueOwner claim_ended_queue(const std::string& tree_path, const TreeFile& tree,
                              const QueueOwner& owner, bool assumes_ended) {
   const QueueDirectory directory(tree_path);
-  const std::optional<std::string> sign =
-      find_sign_of_life(tree_path, tree, read_store([&] { return directory.read_queue(owner); }));
+  const std::optional<std::string> sign = find_sign_of_life(
+      tree_path, tree, read_store([&] { return read_queue_of_tree(directory, owner, tree); }));
   if (sign && !assumes_ended) {
     throw std::runtime_error(fmt::format(
         "--resume: the previous tree may be paused or behind a partition, and still have the jobs: "

@@ -15,6 +15,10 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | Children, links and views stay bounded when machines starve | [starved machines](starved-machines.md) |
 | Heartbeats report a rank's failure; the root probes relayed and overdue nodes itself | [deaths in an overload](deaths-in-an-overload.md) |
 | Deaths also travel with the heartbeats, and an expired lease only stops the ranks | [deaths on heartbeats](deaths-on-heartbeats.md) |
+| No detached job starts before its start is synced, by any process that reaches the store | [writers](queue-store-writers.md) |
+| A dead backup is replaced, and a silent one is used again | [life cycle](backup-life-cycle.md) |
+| A launch records which variables it has set | [origins](variable-origins.md) |
+| Filters are still told from programs by their descriptors | [one rule](one-rule-for-filters.md) |
 | Nodes join under new indexes | [node joins](node-joins.md) |
 | A resident tree replicates its decisions and replaces its root | [failover](root-failover.md), [replicated log](replicated-log.md), [queue](job-queue.md), [throughput](job-throughput.md) |
 | Detached jobs are synced to a store, and a resume needs proof that the old tree has ended | [queue store](queue-store.md) |

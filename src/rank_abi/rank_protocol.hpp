@@ -8,9 +8,10 @@
 namespace banyan {
 
 // The version covers all that library and daemon share: rank.fbs, the variables below and the
-// layouts of shared memory. A release that changes any of them increments it. A daemon serves the
-// libraries from kMinRankProtocolVersion on, which increases only if a change would break those.
-// The framing, the session socket, Initialize and Welcome stay compatible in all versions.
+// layouts of shared memory. A release increments it unless older libraries and daemons can ignore
+// its changes. A daemon serves the libraries from kMinRankProtocolVersion on, which increases only
+// if a change would break those. The framing, the session socket, Initialize and Welcome stay
+// compatible in all versions.
 inline constexpr uint32_t kRankProtocolVersion = 5;
 inline constexpr uint32_t kMinRankProtocolVersion = 2;
 // Older libraries do not read a FlagChange.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Variables that 0.3.0 ignored now change or refuse a launch, and the changelog names none of them.
 # The result without the variable stands for that of 0.3.0. CONTROL=1 sets a variable that both releases ignore. Needs 2 CPUs.
 CHANGELOG=$(realpath "$(dirname "$0")/../../../CHANGELOG.md") || exit 2

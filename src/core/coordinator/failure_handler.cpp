@@ -221,8 +221,12 @@ void FailureHandler::withdraw_late_end(JobRun& run) {
       run.result.child_count != 0) {
     return;
   }
-  if (run.failures.get_cause().kind != wire::FailureKind::TimeLimit) return;
+  const wire::FailureT cause = run.failures.get_cause();
+  const bool is_stop = cause.kind == wire::FailureKind::Request && cause.text == kStopReason &&
+                       run.job.spec.is_detached;
+  if (cause.kind != wire::FailureKind::TimeLimit && !is_stop) return;
   run.failures.withdraw_failure(wire::FailureKind::TimeLimit);
+  if (is_stop) run.failures.withdraw_failure(wire::FailureKind::Request);
   run.result.rank_states.clear();
   run.result.has_started = true;
 }

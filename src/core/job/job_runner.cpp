@@ -275,7 +275,8 @@ void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {
       announcement.signal_number) {
     return;
   }
-  if (run.time_limit_timer.is_pending()) record_running_ranks(run);
+  // The stop of a tree spares the result of a detached job whose ranks have all exited.
+  if (run.time_limit_timer.is_pending() || run.job.spec.is_detached) record_running_ranks(run);
   if (run.phase < Phase::kStarting) {
     on_job_drained(run.job.id);
     return;

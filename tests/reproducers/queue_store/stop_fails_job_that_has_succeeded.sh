@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A job's only rank exits with 0 during a 3 s pause of its daemon. `stop --keep-queue` is run 2 s after that exit.
 # The job must keep status 0, and its dependent must run after the resume. CONTROL=1 omits the pause.
 . "$(dirname "$0")/../support/resident_tree.sh"

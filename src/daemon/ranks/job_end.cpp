@@ -133,18 +133,18 @@ void JobProcesses::schedule_writer_signal(int signal_number) {
   const bool has_exited_rank = last_exit_time_.has_value();
   writer_signal_timer_.expires_at(last_exit_time_.value_or(std::chrono::steady_clock::now()) +
                                   kGracePeriod);
-  writer_signal_timer_.async_wait(bind_weakly([this, signal_number,
-                                               has_exited_rank](const std::error_code& error) {
-    if (error || job_ == nullptr || is_killed() || state_ > State::kAwaitingOutput) return;
-    const std::set<std::string> names = descendants_->signal_background_writers(signal_number);
-    if (names.empty()) return;
-    const std::string text =
-        fmt::format("sent signal {} to '{}', which the ranks left running with its output open",
-                    signal_number, fmt::join(names, "', '"));
-    if (has_exited_rank) context_.events.on_job_warning(job_id_, text);
-    // The job's cause precedes this failure, which keeps a time limit from being withdrawn.
-    context_.events.on_output_lost(job_id_, ranks_.front().rank, text);
-  }));
+  writer_signal_timer_.async_wait(
+      bind_weakly([this, signal_number, has_exited_rank](const std::error_code& error) {
+        if (error || job_ == nullptr || is_killed() || state_ > State::kAwaitingOutput) return;
+        const std::set<std::string> names = descendants_->signal_background_writers(signal_number);
+        if (names.empty()) return;
+        const std::string text =
+            fmt::format("sent signal {} to '{}', which the ranks left running with its output open",
+                        signal_number, fmt::join(names, "', '"));
+        if (has_exited_rank) context_.events.on_job_warning(job_id_, text);
+        // The job's cause precedes this failure, which keeps a time limit from being withdrawn.
+        context_.events.on_output_lost(job_id_, ranks_.front().rank, text);
+      }));
 }
 
 // A filter's input may end only when the other processes are killed.

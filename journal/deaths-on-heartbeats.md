@@ -26,8 +26,9 @@ The root attaches its unreceipted announcements, up to the last death or failed 
 | Choice | Options | Reason |
 |---|---|---|
 | What proves the delivery | An answer as the receipt; **an answer only ends the attachment** | The heartbeat's thread answers before the main thread has handled the batch. If a view then resent only later entries, they could overtake it |
-| An entry that does not fit in 16 KiB | Cut the batch there; **drop that entry's recipients from the later ones** | Another job's large specification would otherwise hold back every death |
-| Receipts | For each urgent entry; **only when a batch exceeds 2 KiB, and after each view** | The first cost the root 96 frames instead of 80 in `RootSendsFewFramesAtTheLargestNodeCount` |
+| An entry that does not fit | Cut the batch there; **drop that entry's recipients from the later ones** | Another job's large specification would otherwise hold back every death |
+| Receipts | For each urgent entry; **only when a batch is over half full, and after each view** | The first cost the root 96 frames instead of 80 in `RootSendsFewFramesAtTheLargestNodeCount` |
+| Limit of a batch | 16 KiB; **1 KiB plus N / 2 bytes** | With 16 KiB, one rank's death [congested a slow uplink](bugs/death-on-slow-link-kills-healthy-nodes.md) |
 | Size | Ranges of ranks, 24 KB for a random quarter of 16,000 nodes; **a set of nodes, 2 KB** | The root sends a heartbeat to up to 256 nodes |
 
 **The urgent bypasses and the flattening remain,** although the review wanted them deleted. That is from reading the code, and their removal was not tried. A heartbeat only carries what the root has decided. In a resident tree that needs a commit
@@ -42,9 +43,10 @@ of the log, and a fence's error needs the notice that the fence is open. Both tr
 | And at most 9.6 s after the last answered round | A node that returned to a deposed root saw an old commit as new (`failover-dead-node-returns`, seed 20) |
 | And the commit dated by its own round | All cases passed. But without the booking of an overload as CPU wait, `overload+short-gaps` at 200 nodes lost a node with 4 of 24 seeds, against 1 before |
 | And that booking restored | 2 of 60 seeds, against 4 of 60 before |
-| **And the watchdog told of each booking at once,** not at the next timer, which a pause may precede | 0 of 120 seeds |
+| And the watchdog told of each booking at once, not at the next timer, which a pause may precede | 0 of 120 seeds. But the simulator's check of 4 s after the verdict had to allow stopped ranks, and a tester showed that [a result preceded their end](bugs/result-precedes-end-of-stopped-rank.md) |
+| **And 8 s instead of 9.6 s after the last answered round** | 0 of 60 seeds, with the simulator's original checks |
 
-The simulator's check "no rank runs 4 s after the verdict" counted stopped ranks as running. It now requires an expired lease at 4 s and the kill at 6 s. Its check of 10 s after a failure is unchanged.
+The exit still differs from the lease: it needs no commit of the heartbeat that shows the answer, and does not subtract the rounds for which that heartbeat was late.
 
 ## Not done
 

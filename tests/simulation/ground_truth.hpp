@@ -71,8 +71,6 @@ struct GroundTruth {
   IndexSet faulty_nodes;  // may be lost
   IndexSet faulty_ranks;  // may be lost
   IndexSet running_ranks;
-  // In the first job: from when each node's watchdog keeps its ranks stopped.
-  std::map<NodeIndex, TimePoint> lease_expiry_times;
   IndexSet finished_ranks;        // exited with status 0
   View newest_view;               // that any process has installed
   IndexSet prepared_nodes;        // they have received the job

@@ -15,8 +15,14 @@ constexpr size_t kReceiptIntervalBytes = size_t{16} << 10;
 constexpr std::chrono::milliseconds kReceiptDelay{20};
 // Receipts are collected for this long before the root looks for entries to erase.
 constexpr std::chrono::milliseconds kEraseDelay{10};
-// Of the announcements in one heartbeat, which must not delay the leases.
-constexpr size_t kMaxBatchBytes = size_t{16} << 10;
+
+// Of the announcements in one heartbeat: a few small ones, and four sets of nodes. Heartbeats
+// repeat them until their answers arrive, which on a slow link must not delay those answers
+// further.
+size_t get_max_batch_bytes(const Mesh& mesh) {
+  constexpr size_t kMinBatchBytes = 1024;
+  return kMinBatchBytes + mesh.get_node_table().get_node_count() / 2;
+}
 
 // The keys' order is that of the positions.
 std::string get_record_key(LogPosition position) {
@@ -182,6 +188,7 @@ void Announcer::send_batch() {
     if (entry.is_urgent) urgent_nodes |= list_pending_nodes(entry);
   }
   urgent_nodes = urgent_nodes - mesh_.get_view().dead_nodes;
+  const size_t max_bytes = get_max_batch_bytes(mesh_);
   IndexSet omitted_nodes;
   std::vector<uint8_t> envelopes;
   for (const Entry& entry : std::ranges::subrange(sent_entries_.begin(), end)) {
@@ -192,7 +199,7 @@ void Announcer::send_batch() {
             ? *entry.envelope
             : replace_recipients(*entry.envelope, entry.recipients - omitted_nodes);
     const size_t offset = envelopes.size();
-    if (offset + get_encoded_size(envelope) > kMaxBatchBytes) {
+    if (offset + get_encoded_size(envelope) > max_bytes) {
       omitted_nodes |= nodes;
       continue;
     }
@@ -202,7 +209,7 @@ void Announcer::send_batch() {
   batch_state_ = omitted_nodes.empty() ? BatchState::kComplete : BatchState::kPartial;
   if (urgent_nodes.empty()) batch_state_ = BatchState::kNone;
   // Each later batch would repeat these entries.
-  const bool needs_receipts = !omitted_nodes.empty() || envelopes.size() > kMaxBatchBytes / 8;
+  const bool needs_receipts = !omitted_nodes.empty() || envelopes.size() > max_bytes / 2;
   mesh_.send_with_heartbeats({urgent_nodes, Bytes::move_from(std::move(envelopes))});
   if (needs_receipts) request_receipts();
 }

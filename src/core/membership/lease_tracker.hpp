@@ -17,16 +17,13 @@ class LeaseTracker {
       : self_(self), failure_timeout_(failure_timeout) {}
 
   bool has_lease() const { return start_time_.has_value(); }
-  // Until when `heartbeat`, the last one added, keeps the node from exiting. A node that is frozen
-  // or can only receive must still end within kDeliveryDeadline of its last answer.
+  // Until when `heartbeat`, the last one added, keeps the node from exiting: kLeaseDuration from
+  // the last round that was committed, or that it shows the node's answer to.
   TimePoint get_exit_time(const Heartbeat& heartbeat) const {
-    const auto get_round_time = [&](Sequence sequence) {
-      return send_time_ -
-             (get_round(heartbeat.sequence) - get_round(sequence)) * kHeartbeatInterval;
-    };
-    return std::min(get_round_time(heartbeat.committed_sequence) + kLeaseDuration,
-                    get_round_time(heartbeat.answers.find_sequence(self_).value_or(0)) +
-                        kDeliveryDeadline - kSuspicionTimeout);
+    const Sequence sequence =
+        std::min(heartbeat.committed_sequence, heartbeat.answers.find_sequence(self_).value_or(0));
+    const Round round_count = get_round(heartbeat.sequence) - get_round(sequence);
+    return send_time_ - round_count * kHeartbeatInterval + kLeaseDuration;
   }
 
   // For each new heartbeat of an elected root. Returns a lease if it is longer than the last one.

@@ -74,22 +74,14 @@ class FailoverChecker final : public Observer {
  private:
   static constexpr uint32_t kMaxRootCount = 32;
 
-  // A dead node's ranks are stopped or killed 4 s after its verdict, and killed after 6 s.
   void check_dead_nodes_have_ended() {
-    const TimePoint now = context_.get_time();
-    for (const auto& [verdict_time, nodes] : verdicts_) {
-      if (now <= verdict_time + 4s) break;
-      for (const NodeIndex node : nodes.to_vector()) {
+    for (; !verdicts_.empty() && context_.get_time() > verdicts_.front().first + 4s;
+         verdicts_.pop_front()) {
+      for (const NodeIndex node : verdicts_.front().second.to_vector()) {
         if (!truth_.running_ranks.intersects(context_.scenario.get_ranks(node))) continue;
-        if (now < context_.jobs.front().truth.lease_expiry_times.at(node)) {
-          report_violation("P4: the ranks of node {} still run 4 s after its verdict", node);
-        }
-        if (now > verdict_time + 6s) {
-          report_violation("P4: the ranks of node {} still exist 6 s after its verdict", node);
-        }
+        report_violation("P4: the ranks of node {} still run 4 s after its verdict", node);
       }
     }
-    while (!verdicts_.empty() && now > verdicts_.front().first + 6s) verdicts_.pop_front();
   }
 
   // A node that crashes before it has acknowledged the deaths may have provoked them. If an outage

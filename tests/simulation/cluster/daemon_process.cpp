@@ -39,8 +39,6 @@ class SimulatedDaemon final : public DaemonProcess {
 
   void enforce_lease(TimePoint expiry_time) {
     lease_expiry_time_ = expiry_time;
-    context_.truth.lease_expiry_times[self_] =
-        context_.get_time() + (expiry_time - process_.get_time());
     watchdog_timer_.start(expiry_time + kill_delay_ - process_.get_time(), [this, expiry_time] {
       if (process_.get_time() < expiry_time + kill_delay_) {
         enforce_lease(expiry_time);

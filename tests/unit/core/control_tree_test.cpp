@@ -87,7 +87,7 @@ TEST_P(ControlTreeTest, AnnouncementsArriveOnceInOrderAndAreTrimmed) {
 TEST_P(ControlTreeTest, BatchesKeepTheOrderOfAnnouncements) {
   std::vector<Frame> batches;
   root.mesh.set_batch_sender([&](const AnnouncementBatch& batch) {
-    EXPECT_LE(batch.envelopes.size(), 16 << 10);
+    EXPECT_LE(batch.envelopes.size(), 1024 + kNodeCount / 2);
     batches.push_back(batch.to_frame(/*term=*/0));
   });
   for (NodeIndex node = 0; node < kNodeCount; ++node) {
@@ -98,7 +98,7 @@ TEST_P(ControlTreeTest, BatchesKeepTheOrderOfAnnouncements) {
   const IndexSet live_nodes = run_with_faults([&](uint32_t index) {
     const IndexSet recipients = draw_nodes(8);
     for (const NodeIndex node : recipients.to_vector()) expected[node].push_back(index);
-    const size_t size = random() % 10 == 0 ? 20'000 : random() % 2000;
+    const size_t size = random() % 10 == 0 ? 20'000 : random() % 100;
     root.announcer.announce_frame(recipients,
                                   make_frame(Value{.rank = index}, make_random_bytes(size)),
                                   index % 3 == 0 ? Durability::kDurable : Durability::kTransient);

@@ -111,3 +111,20 @@ By an independent reviewer, by reading; nothing was built or run.
 | `repeated_pauses_kill_nodes` uses a resident tree | An expected failure before and after, so no passing check is lost. **The fixed cold case has no automatic test with real processes:** it is now the control, which runs only with `CONTROL=1`. `RepeatedPausesOfAllNodesCauseNoTimeout` simulates the same schedule on a cold tree, despite its fixture's name. The former control of 128 nodes is gone |
 | The source of 86f69589 | No logic error found. Overdue and unrenewed targets total at most 128, and overdue ones have priority. Bypassing a slow link takes one more relayed round trip |
 | The source of f729b76b | No logic error found. The scan still probes at most `clamp(node_count / 8, 64, 1216)` nodes per round, and the assignment of delegates is unchanged. **An unmeasured risk:** the scan now also runs if an outage or an overload silences all delegates. It does not exclude `starved_nodes_`, and a starved delegate's reports do not count. Within a few seconds the root can thus dial every target on a starved machine, which `select_overdue_targets` avoids because dials prolong the silence. The new test counts no dials |
+
+## Changes since cdb0e8ff
+
+Four testers who wrote none of these changes read them. All others were found as strict as before, or stricter.
+
+| Test | What is less strict | Status |
+|---|---|---|
+| The simulator's check of 4 s after a verdict | It allowed stopped ranks for 6 s | Restored, with a [fix of the product](bugs/result-precedes-end-of-stopped-rank.md) |
+| `BypassesASlowLinkToARunningPeerAfterADeath` | Removed: it required dials to a peer whose kernel acknowledges | Replaced by its opposite. No test shows a death that overtakes a slow control link on real processes |
+| `partition_outlasts_time_limit` | 123 within 60 s, instead of 124 within 15 s | The launcher cannot know the outcome. The overrun is listed as a limit |
+| `blocked_sync_hides_root_crash` | A start during a blocked sync is forbidden instead of required | Follows from [the store's invariant](queue-store-writers.md) |
+| Two cases of `stream_test` | They disable the store's bypass | A new test covers the default of only the first |
+| `test_plugins_with_devices_or_a_request_are_loaded` | It no longer asserts that `HWLOC_LIBXML=1` loads the plugin | The plugin loads on use, which `open_mpi_program_loses_xml_parser` checks |
+| `upgrade_steps_omit_settings` | It compares with the same release without the variable, not with 0.3.0 | It still fails on 0.4.0 |
+
+The scripts of the known bugs now share one preamble, whose timeout for a hang is 400 s; some had 170 s. On 0.4.0, 121 of the 124 showed their bug there. Two lacked their programs and were
+ported, and `puts_after_overflow_exceed_machine_limit` passed while other tests changed the machine's shared memory.

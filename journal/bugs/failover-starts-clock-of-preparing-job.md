@@ -1,0 +1,6 @@
+# After a failover, a job that waited for the store counted as started
+
+- **Found** by a developer, in the code. It had status 124 without having run. The same failure by a stop or a node's loss was only read.
+- **Cause.** A new root must assume that a waiting run on one node has started.
+- **Open.** No fix was tried.
+- **Test.** The reproducer `queue_store/failover_starts_clock_of_preparing_job`.

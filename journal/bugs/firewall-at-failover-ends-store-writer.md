@@ -1,0 +1,6 @@
+# A firewall during the first failover stopped the queue
+
+- **Found** by a developer, in the code. The running job finished, and the queued one did not start.
+- **Cause.** `banyan-store` takes refusals for the tree's end while it has never had to write ([notes](store-process-exits-early.md)).
+- **Open.** No fix was tried.
+- **Test.** The reproducer `queue_store/firewall_at_failover_ends_store_writer`.

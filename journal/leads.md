@@ -59,3 +59,5 @@ The independent testers read or saw these once. An empty second column means tha
 - Ctrl-Z during a cold launch stopped only the launcher. A bash loop continues after Ctrl-C, because the launcher exits with 130.
 - Under Slurm, `start` on a fixed port after `stop` failed once in 30 cycles.
 - By the code, the loser of two concurrent `start` commands logs `tree_stopped`, and `wait --report` after `stop` erases an earlier report.
+- By the code, puts that fill the first halves of the nodes' shares last can exceed the machine's limit within one job too. Only [a second job's puts](bugs/other-job-exceeds-machine-limit.md) were run.
+- By the code, a stop or a node's loss also fails a job that [counts as started after a failover](bugs/failover-starts-clock-of-preparing-job.md). Only its attempt time limit was run.

@@ -7,8 +7,8 @@
 namespace banyan::pmi {
 namespace {
 
-// Open MPI 5 crashes if a child's death reaches it in the last step of a spawn, whose end only the
-// root's node sees (pmi/open_mpi_handshakes.hpp). The death lets that step complete at once.
+// Open MPI 5 crashes if a peer's death reaches it in the last step of a handshake, whose end only
+// the root's node sees (pmi/open_mpi_handshakes.hpp). The death lets that step complete at once.
 constexpr std::chrono::milliseconds kHandshakeEventDelay{500};
 
 }  // namespace
@@ -24,11 +24,19 @@ void Connections::add_fence(Rank rank, const GroupMembers& members,
   } else if (change == Disconnect ||
              (change == DisconnectIfConnected && has_been_connected(members))) {
     disconnect_rank(rank, members);
-  } else {
+  } else if (change == Construct) {
+    groups_[members].insert(rank);
+  } else if (change == Destruct) {
+    groups_[members].extract(rank);
+  } else if (!is_in_group(rank, members)) {
     fences_.insert(members);
-    if (change == Construct) groups_[members].insert(rank);
-    if (change == Destruct) groups_[members].extract(rank);
   }
+}
+
+bool Connections::is_in_group(Rank rank, const GroupMembers& members) const {
+  return std::ranges::any_of(groups_, [&](const auto& group) {
+    return group.second.contains(rank) && contains_members(group.first, members);
+  });
 }
 
 bool Connections::has_been_connected(const GroupMembers& members) const {
@@ -67,7 +75,7 @@ void Connections::report_deaths(const RemoteJob& job) {
                                  name = format_job_name(job.id, job.spec->name_secret)] {
       events_.deliver_deaths(ranks, name);
     };
-    if (job.dead_ranks.empty() || !has_open_mpi_ || !is_spawned(*job.spec)) {
+    if (job.dead_ranks.empty() || !has_open_mpi_) {
       deliver_deaths();
       return;
     }

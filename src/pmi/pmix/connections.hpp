@@ -29,6 +29,7 @@ class Connections {
   using RankTable = std::map<GroupMembers, std::multiset<Rank>>;
 
   bool has_been_connected(const GroupMembers& members) const;
+  bool is_in_group(Rank rank, const GroupMembers& members) const;
   void disconnect_rank(Rank rank, const GroupMembers& members);
   void report_deaths(const RemoteJob& job);
   ValueRetention select_retention(JobId job_id) const;
@@ -38,7 +39,7 @@ class Connections {
   GroupMembers known_ranks_;  // of jobs that have not been removed
   RankTable connections_;
   RankTable groups_;
-  std::set<GroupMembers> fences_;  // that no disconnection has followed
+  std::set<GroupMembers> fences_;  // outside any group, that no disconnection has followed
   bool has_open_mpi_ = false;
   std::list<Timer> event_timers_;
 };

@@ -23,7 +23,7 @@ With ULFM, the fixes for the reported bugs left every death of a root after `PMI
 | The event comes 0.5 s later | 18 of 18 have status 0 | 12 of 18 hang: only the lost node knew that the child was still connecting |
 | The root records the connection | | steps 4 to 7 pass, and are in CI |
 
-The own value is returned only to a spawn's parent. Between two jobs that both go on, one side could get the real value, and the two would disagree on the communicator's id.
+The own value is returned to a spawn's parent, and in an accept or a connect [if the peer's root has ended](bugs/client-death-hangs-ulfm-accept.md). Between two roots that both go on, one could get the real value, and the two would disagree on the communicator's id.
 Holding the event exactly until the step's end would need a message from the root's node to all others.
 
 Two failures remain in Open MPI 5, and need no event of banyan's. A parent's death from step 4 on makes its other ranks loop (`open_mpi_loops_after_death_in_spawn`).

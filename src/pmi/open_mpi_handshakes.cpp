@@ -11,6 +11,8 @@ namespace {
 
 // Stands for the job of a port that no running job has opened.
 constexpr JobId kEndedJobId = UINT64_MAX;
+// A live root may never publish, because it has got an error for another rank's death.
+constexpr uint32_t kPeerRootTimeoutS = 1;
 
 // Returns nullopt unless `key` is that of an exchange.
 std::optional<OpenMpiPort> find_exchange_port(std::string_view key) {
@@ -106,22 +108,44 @@ void OpenMpiHandshakes::access_names(Rank rank, wire::NameRequestT request,
   request.peer_ranks = encode_members(entry->second.peers);
   // Any rank of the job that has opened the port may accept.
   if (request.peer_ranks.empty() && name.ends_with(":accept")) request.port_job_id = port->job_id;
-  context_.access_names(rank, std::move(request),
-                        [this, key = entry->first, name,
-                         completion = std::move(completion)](const wire::NameResponseT& response) {
-                          complete_exchange(key, name, response, completion);
-                        });
+  look_up_exchange(entry->first, std::move(request), /*is_for_peer_root=*/false,
+                   std::move(completion));
+}
+
+// PeerEnded does not name the rank. So in step 3 of an accept or a connect, a second lookup that
+// needs only the peer's root tells whether that one has ended.
+void OpenMpiHandshakes::look_up_exchange(const HandshakeKey& key, wire::NameRequestT request,
+                                         bool is_for_peer_root, NameClient::Completion completion) {
+  auto handle_response = [this, key, request, is_for_peer_root,
+                          completion = std::move(completion)](wire::NameResponseT response) {
+    const std::string& name = request.keys.front();
+    const Handshake& state = handshakes_[key];
+    const bool has_peer_ended = response.status == wire::NameStatus::PeerEnded;
+    if (has_peer_ended && !is_for_peer_root && !state.is_spawn && state.is_connected &&
+        key.second != parent_port_ && context_.continues_after_deaths()) {
+      wire::NameRequestT root_request = request;
+      root_request.peer_ranks = encode_members(state.peer_root);
+      root_request.timeout_s = kPeerRootTimeoutS;
+      look_up_exchange(key, std::move(root_request), /*is_for_peer_root=*/true, completion);
+      return;
+    }
+    if (is_for_peer_root && response.status == wire::NameStatus::Timeout) {
+      response.status = wire::NameStatus::PeerEnded;
+    }
+    complete_exchange(key, name, std::move(response),
+                      has_peer_ended && (is_for_peer_root || state.is_spawn), completion);
+  };
+  context_.access_names(key.first, std::move(request), std::move(handle_response));
 }
 
 void OpenMpiHandshakes::complete_exchange(const HandshakeKey& key, const std::string& name,
-                                          wire::NameResponseT response,
+                                          wire::NameResponseT response, bool is_peer_root_lost,
                                           const NameClient::Completion& completion) {
   Handshake& state = handshakes_[key];
   // After an error in step 3, Open MPI repeats the step for ever. Each exchange there is a minimum
   // or a maximum, so the root's own value completes it. No live peer can get another result,
-  // because the child is ended.
-  if (response.status == wire::NameStatus::PeerEnded && state.is_spawn && !is_first_step(name) &&
-      context_.continues_after_deaths()) {
+  // because only the peer's root could read ours.
+  if (is_peer_root_lost && !is_first_step(name) && context_.continues_after_deaths()) {
     response.status = wire::NameStatus::Ok;
     response.names.push_back(std::make_unique<wire::PublishedNameT>(state.last_publication));
     response.names.front()->key = name;
@@ -129,7 +153,9 @@ void OpenMpiHandshakes::complete_exchange(const HandshakeKey& key, const std::st
   }
   if (!response.names.empty() && !is_last_step(name)) {
     const wire::NameCaller& publisher = response.names.front()->publisher;
-    if (is_first_step(name)) state.peers = make_members(publisher.job_id(), publisher.rank());
+    if (is_first_step(name)) {
+      state.peers = state.peer_root = make_members(publisher.job_id(), publisher.rank());
+    }
     completion(response);
     return;
   }

@@ -11,7 +11,8 @@
 //
 // A child makes its handshake in MPI_Init, which survives no error. So a child that continues after
 // deaths is ended, as one that has not started, if a rank of either side ends before the last step.
-// If that is in step 3, the parent's call succeeds, and the child's ranks are dead.
+// If that is in step 3, the parent's call succeeds, and the child's ranks are dead. So does an
+// accept or a connect whose peer's root ends in step 3.
 #pragma once
 
 #include "pmi/job_context.hpp"
@@ -38,6 +39,7 @@ class OpenMpiHandshakes {
   // Of the root of one side.
   struct Handshake {
     GroupMembers peers;         // the ranks that the next exchange needs; empty if they are unknown
+    GroupMembers peer_root;     // empty before step 1 has completed
     bool is_connected = false;  // it has passed step 2
     bool is_spawn = false;      // the parent's side
     wire::PublishedNameT last_publication;  // of step 3
@@ -47,8 +49,12 @@ class OpenMpiHandshakes {
   using HandshakeKey = std::pair<Rank, std::string>;  // the root and the port
 
   void start_handshake(const HandshakeKey& key, std::string_view rank_list);
+  void look_up_exchange(const HandshakeKey& key, wire::NameRequestT request, bool is_for_peer_root,
+                        NameClient::Completion completion);
+  // is_peer_root_lost: the other side's root has ended, or is ended with its job.
   void complete_exchange(const HandshakeKey& key, const std::string& name,
-                         wire::NameResponseT response, const NameClient::Completion& completion);
+                         wire::NameResponseT response, bool is_peer_root_lost,
+                         const NameClient::Completion& completion);
 
   JobContext& context_;
   std::string parent_port_;

@@ -1,0 +1,57 @@
+#!/bin/bash
+# A client dies after the PMIx_Connect of its MPI_Comm_connect. With ULFM, only the server's root returns from
+# MPI_Comm_accept, and its other rank waits for ever, even after a revocation.
+# CONTROL=1 lets the client live.
+. "$(dirname "$0")/../support/cross_job.sh"
+PUBLICATION_INDEX=2
+cat >peer.c <<'END'
+#include <mpi.h>
+/* mpi.h must come first. */
+#include <dlfcn.h>
+#include <mpi-ext.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+static int remaining_count;
+/* Only times the client's death: it precedes the client's nth publication. */
+int PMIx_Publish(const void* info, size_t count) {
+  if (--remaining_count == 0) usleep(300000), raise(SIGKILL);
+  return ((int (*)(const void*, size_t))dlsym(RTLD_NEXT, "PMIx_Publish"))(info, count);
+}
+int main(int argc, char** argv) {
+  char port[MPI_MAX_PORT_NAME] = "";
+  int rank, is_success;
+  MPI_Comm peer;
+  MPI_Init(NULL, NULL);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (argc == 3) {
+    remaining_count = atoi(argv[2]);
+    MPI_Comm_connect(argv[1], MPI_INFO_NULL, 0, MPI_COMM_WORLD, &peer);
+  } else {
+    if (rank == 0) MPI_Open_port(MPI_INFO_NULL, port), dprintf(1, "port %s\n", port);
+    is_success = MPI_Comm_accept(port, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &peer) == MPI_SUCCESS;
+    dprintf(1, "rank %d has returned, is_success=%d\n", rank, is_success);
+    if (!is_success) MPIX_Comm_revoke(MPI_COMM_WORLD);
+    MPIX_Comm_agree(MPI_COMM_WORLD, &is_success);
+    dprintf(1, "rank %d has agreed\n", rank);
+  }
+  pause();
+}
+END
+library=$MPI_DIRECTORY/openmpi5
+cc peer.c -rdynamic -I"$library/include" "$library/lib/libmpi.so" -Wl,-rpath,"$library/lib" -o peer || exit 2
+export OMPI_MCA_coll=^ucc,han
+ulimit -c 0
+is_control && PUBLICATION_INDEX=0
+start_tree --local-nodes 1 --ppn 3
+"$BANYAN" run --tree "$TREE" -n 2 --with-ft ulfm --time-limit 100 ./peer >output 2>&1 &
+wait_until grep -q '^port ' output
+"$BANYAN" run --tree "$TREE" -n 1 --time-limit 100 ./peer "$(sed -n 's/^port //p' output)" $PUBLICATION_INDEX &
+is_control || { wait $!; [ $? = 137 ] || fail_setup "the client was not killed"; }
+have_ranks_agreed() { [ "$(grep -c 'has agreed' output)" = 2 ]; }
+is_decided() { have_ranks_agreed || grep -q 'Segmentation fault' output; }
+poll_command 12 is_decided
+grep '^rank\|Segmentation fault' output
+have_ranks_agreed

@@ -156,7 +156,10 @@ pmix_status_t EventHandlers::notify_event(pmix_status_t code, pmix_data_range_t 
   ServiceClient& service = session_.get_service();
   auto header = service.make_event(*session_.get_program(), code, range, info);
   if (!header) return PMIX_ERR_BAD_PARAM;
-  const auto event = std::make_shared<const Event>(Event{*header, EntryList(encoded_info)});
+  // The caller releases encoded_info without the lock. If the session's thread shared it, a
+  // program's ThreadSanitizer would report a race, as it cannot see the reference count.
+  const auto event = std::make_shared<const Event>(
+      Event{*header, EntryList(Bytes::copy_from(encoded_info.get_span()))});
   if (range != PMIX_RANGE_PROC_LOCAL) service.send_event(std::move(*header), encoded_info);
   if (event->header.has_targets &&
       !IndexSet::from_wire(event->header.targets).contains(session_.get_rank())) {

@@ -60,6 +60,20 @@ Not built:
 | Containers | guess from a program's imports, as before; test the file at `exec` | The test, which also keeps the client where the file is visible. Go calls no libc, so three runtimes are recognized by name. Before, every Go wrapper lost the client |
 | The plugins that [Open MPI's start](open-mpi-start.md) skips | a search hook no longer exists | The client replaces `dlopen` within libopen-pal and libhwloc. hwloc's XML plugin is now a proxy that loads the real one at its first use |
 
+## What a program sees in LD_PRELOAD
+
+A tester found that scripts which compare the variable with what they have set executed themselves for ever, and that make and `eval` expanded `$PLATFORM`.
+The rule is now: the loader gets the entry that it needs, and the hook's constructor gives the program the value that its caller has set.
+
+| Option | Verdict |
+|---|---|
+| Hide the entry from all programs | Not built. Every dynamic program that executes without libc's symbols, as Go does, would silently lose the client, and each `system` would need a second shell |
+| Hide it only when a caller removes it twice | Not built. A script would run a third time, and a check without a loop would still fail |
+| Hide an entry that the hook has restored (chosen) | A prefix of its path marks it, so no other variable is needed. `system` and `popen` are intercepted, and start a second shell only then |
+| `${PLATFORM}` | Not built. It helps make, but not `set -u` or tcsh |
+| No `$PLATFORM` | Each 32-bit program would print a loader error |
+| Programs see `native-64` in its place (chosen) | The same length, so the constructor edits the string in place. Each `exec` copies the environment's pointers |
+
 ## The path after an upgrade in place
 
 Ranks pass their variables on, as through `sbatch`, so a path must be safe after its daemon's end and on other hosts.
@@ -75,4 +89,4 @@ A prefix with a space, a colon or a dollar sign uses that path too, because `LD_
 
 ## What remains
 
-A libpmix in a namespace of `dlmopen` does not see the hook. A static or Go wrapper that replaces `LD_PRELOAD`, and `system` after such a `setenv`, lose it. Of two libpmix in one process only the first gets the client.
+A libpmix in a namespace of `dlmopen` does not see the hook. A static or Go wrapper that replaces `LD_PRELOAD` loses it, and so does a Go wrapper whose caller has replaced it. Of two libpmix in one process only the first gets the client.

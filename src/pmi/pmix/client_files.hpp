@@ -15,10 +15,13 @@ inline constexpr const char* kHookLibrarySuffix = "/preload/pmix-hook.so";
 // The hook's entry in LD_PRELOAD.
 // - The loader expands $PLATFORM, so that a 32-bit program finds a library that it can load.
 // - ASan's shared runtime aborts unless the path of the first library contains "libasan.so", and
-// its
-//   static runtime aborts if that of a mapped file does. The hook forwards the calls that it
+//   its static runtime aborts if that of a mapped file does. The hook forwards the calls that it
 //   intercepts, so it may precede the runtime.
 inline constexpr const char* kHookEntrySuffix =
     "/preload/before-libasan.so/../$PLATFORM/pmix-hook.so";
+// That entry as a running program sees it, because make and eval would expand $PLATFORM. It has the
+// same length.
+inline constexpr const char* kVisibleEntrySuffix =
+    "/preload/before-libasan.so/../native-64/pmix-hook.so";
 
 }  // namespace banyan::pmi

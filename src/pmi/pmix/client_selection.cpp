@@ -50,6 +50,7 @@ std::string find_hook_entry() {
 }
 
 void update_loader_variables(std::vector<std::string>& environment, std::string_view hook_entry) {
+  replace_entries(environment, "LD_PRELOAD", ": ", kVisibleEntrySuffix, "");
   replace_entries(environment, "LD_PRELOAD", ": ", kHookEntrySuffix, hook_entry);
   replace_entries(environment, "LD_AUDIT", ":", kAuditEntrySuffix, "");
   if (hook_entry.empty()) os::remove_variable(environment, kClientSocketVariable);

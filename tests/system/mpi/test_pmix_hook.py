@@ -144,7 +144,7 @@ def test_program_after_a_task_prolog_gets_the_client(mpi, tmp_path, pmix_program
     assert_own_client(mpi, "--task-prolog", prolog, pmix_program)
 
 
-def test_each_exec_function_keeps_arguments_and_restores_the_hook(mpi, tmp_path):
+def test_each_exec_function_keeps_arguments_and_restores_the_hook(mpi, tmp_path, pmix_program):
     source = """
         #define _GNU_SOURCE
         #include <fcntl.h>
@@ -152,9 +152,11 @@ def test_each_exec_function_keeps_arguments_and_restores_the_hook(mpi, tmp_path)
         #include <stdlib.h>
         #include <sys/wait.h>
         #include <unistd.h>
-        #define ARGUMENTS "sh", "-c", "echo $0 $# $LD_PRELOAD", "first", "second", (char*)0
+        #define SCRIPT "echo $0 $# $LD_PRELOAD; [ -z $BANYAN_RANK ] || $1"
+        #define ARGUMENTS "sh", "-c", SCRIPT, "first", program, (char*)0
         #define RUN(call) if (vfork() == 0) _exit(call); else wait(0)
-        int main(void) {
+        int main(int argc, char** argv) {
+          char* program = argv[1];
           char* arguments[] = {ARGUMENTS};
           setenv("LD_PRELOAD", "libm.so.6", 1);
           RUN(execl("/bin/sh", ARGUMENTS));
@@ -170,9 +172,41 @@ def test_each_exec_function_keeps_arguments_and_restores_the_hook(mpi, tmp_path)
           return execve("/bin/sh", arguments, (char*[]){0});
         }
     """
-    entry = mpi.run_job("-n", 1, "printenv", "LD_PRELOAD").assert_success().stdout
-    result = mpi.run_job("-n", 1, compile_source(source, tmp_path / "program")).assert_success()
-    assert result.stdout == 10 * f"first 1 libm.so.6:{entry}" + "first 1\n"
+    result = mpi.run_job("-n", 1, compile_source(source, tmp_path / "program"), pmix_program)
+    assert result.assert_success().stdout == 10 * "first 1 libm.so.6\nown\n" + "first 1\n"
+
+
+@pytest.mark.parametrize("value", [None, "", "libm.so.6", "libm.so.6: "])
+def test_program_sees_the_value_that_its_caller_has_set(mpi, value):
+    wrapper = ("env", "-u", "LD_PRELOAD") if value is None else ("env", f"LD_PRELOAD={value}")
+    script = 'echo "[${LD_PRELOAD-None}]"; grep -c -m 1 pmix-hook /proc/$$/maps'
+    result = mpi.run_job("-n", 1, *wrapper, "env", "sh", "-c", script).assert_success()
+    assert (result.stdout, result.stderr) == (f"[{value}]\n1\n", "")
+
+
+@pytest.mark.parametrize("wrapper", [(), ("env", "LD_PRELOAD=libm.so.6")], ids=["kept", "replaced"])
+def test_system_and_popen_keep_the_command_and_the_hook(mpi, tmp_path, pmix_program, wrapper):
+    source = """
+        #include <stdio.h>
+        #include <stdlib.h>
+        int main(int argc, char** argv) {
+          return !system(0) || system(argv[1]) != 3 << 8 || pclose(popen(argv[1], "w")) != 3 << 8;
+        }
+    """
+    command = f"""echo $0 $# 'a  "b' "c'd" $LD_PRELOAD\n{pmix_program}; exit 3"""
+    value = mpi.run_job("-n", 1, *wrapper, "printenv", "LD_PRELOAD").assert_success().stdout
+    result = mpi.run_job("-n", 1, *wrapper, compile_source(source, tmp_path / "program"), command)
+    assert result.assert_success().stdout == 2 * f"""sh 0 a  "b c'd {value}own\n"""
+
+
+def test_tool_after_the_hook_gets_the_programs_execvp(mpi, tmp_path):
+    source = """
+        #include <unistd.h>
+        int execvp(const char* name, char* const* arguments) { _exit(write(1, "tool\\n", 5) != 5); }
+    """
+    tool = compile_source(source, tmp_path / "tool.so", *SHARED)
+    result = mpi.run_job("-n", 1, "sh", "-c", f"LD_PRELOAD=$LD_PRELOAD:{tool} env true")
+    assert result.assert_success().stdout == "tool\n"
 
 
 def test_prefix_with_separators_gets_the_client(mpi, tmp_path, pmix_program):
@@ -232,10 +266,11 @@ def test_users_audit_module_is_kept(mpi, tmp_path):
     platform.machine() != "x86_64" or not Path("/lib/ld-linux.so.2").exists(),
     reason="needs the loader of 32-bit programs",
 )
-def test_32_bit_program_gets_no_message(mpi, tmp_path):
+@pytest.mark.parametrize("wrapper", [(), ("env",), ("env", "-u", "LD_PRELOAD")], ids=" ".join)
+def test_32_bit_program_gets_no_message(mpi, tmp_path, wrapper):
     source = 'void _start(void) { __asm__ volatile("int $0x80" : : "a"(1), "b"(0)); }'
     program = compile_source(source, tmp_path / "program", "-m32", "-nostdlib", "-pie", "-fPIE")
-    assert mpi.run_job("-n", 1, program).assert_success().stderr == ""
+    assert mpi.run_job("-n", 1, *wrapper, program).assert_success().stderr == ""
 
 
 @pytest.mark.parametrize(

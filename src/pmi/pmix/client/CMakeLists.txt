@@ -32,9 +32,14 @@ function(link_hook platform target_path)
 endfunction()
 
 # One directory for each value that glibc gives $PLATFORM.
-add_hook(banyan_pmix_hook preload "../preload/load_hook.cpp;../preload/exec_hook.cpp")
+add_hook(banyan_pmix_hook preload
+         "../preload/load_hook.cpp;../preload/exec_hook.cpp;../preload/preload_variable.cpp")
 link_hook(${CMAKE_SYSTEM_PROCESSOR} ../pmix-hook.so)
+link_hook(native-64 ../pmix-hook.so) # kVisibleEntrySuffix
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set(hook_version_script ${CMAKE_CURRENT_SOURCE_DIR}/../preload/x86_64.map)
+  set_target_properties(banyan_pmix_hook PROPERTIES LINK_DEPENDS ${hook_version_script})
+  target_link_options(banyan_pmix_hook PRIVATE LINKER:--version-script=${hook_version_script})
   link_hook(haswell ../pmix-hook.so)
   link_hook(xeon_phi ../pmix-hook.so)
   add_hook(banyan_pmix_hook_32 preload/i686 ../preload/empty_hook.cpp -m32)

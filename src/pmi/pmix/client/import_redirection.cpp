@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "pmi/pmix/preload/loaded_library.hpp"
+#include "pmi/pmix/preload/libc_functions.hpp"
 
 namespace banyan::pmi {
 namespace {
@@ -45,7 +45,8 @@ std::optional<dl_phdr_info> find_library(Predicate predicate) {
     Predicate& predicate;
     std::optional<dl_phdr_info> result;
   } search{predicate, {}};
-  ::dl_iterate_phdr(
+  BANYAN_FIND_IN_LIBC(dl_iterate_phdr)
+  (
       [](dl_phdr_info* library, size_t, void* argument) {
         auto& [predicate, result] = *static_cast<Search*>(argument);
         if (predicate(*library)) result = *library;

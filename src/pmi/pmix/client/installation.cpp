@@ -7,7 +7,7 @@
 
 #include "pmi/pmix/client/import_redirection.hpp"
 #include "pmi/pmix/common/release.hpp"
-#include "pmi/pmix/preload/loaded_library.hpp"
+#include "pmi/pmix/preload/libc_functions.hpp"
 
 namespace banyan::pmi {
 namespace {
@@ -69,7 +69,7 @@ extern "C" void banyan_install_pmix_client(const link_map* library) {
     return;
   }
   // The reference is never released. Open MPI unloads its PMIx component, and may load it again.
-  if (::dlopen(library->l_name, RTLD_LAZY | RTLD_NOLOAD) == nullptr) return;
+  if (BANYAN_FIND_IN_LIBC(dlopen)(library->l_name, RTLD_LAZY | RTLD_NOLOAD) == nullptr) return;
   libpmix = library;
   get_replacements() = replace_symbols(*find_library_at(library->l_ld), find_client());
   replace_bound_functions(get_replacements());

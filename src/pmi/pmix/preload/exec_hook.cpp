@@ -1,108 +1,45 @@
-// Keeps the hook's entry in LD_PRELOAD correct for each program that a process executes.
+// libc's functions that execute a program, with the environment of preload_variable.hpp.
 //
-// - It is restored after a wrapper has replaced or removed the variable.
-// - It is removed if the hook's file is out of reach, as in a container, because the loader would
-//   print an error for each program.
-//
-// These functions may run after vfork, so they write only to their stack.
+// They may run after vfork, so they write only to their stack.
 #include <spawn.h>
 
 #include <cstdarg>
+#include <cstdio>
+#include <cstdlib>
 
-#include "pmi/pmix/preload/libraries.hpp"
+#include "pmi/pmix/preload/preload_variable.hpp"
 
 namespace banyan::pmi::preload {
 namespace {
 
-constexpr const char* kPreloadVariable = "LD_PRELOAD";
-
-using Strings = char* const*;
-
-// As in the loader.
-bool is_separator(char character) { return character == ':' || character == ' '; }
-
-// Removes `entry` and its separator from `list`. Returns whether it was there.
-bool remove_entry(char* list, const char* entry) {
-  bool has_removed = false;
-  while (char* start = const_cast<char*>(find_last(list, entry))) {
-    const char* end = start + get_length(entry);
-    if (start != list && is_separator(start[-1])) {
-      --start;
-    } else if (is_separator(*end)) {
-      ++end;
-    }
-    copy_text(start, end);
-    has_removed = true;
-  }
-  return has_removed;
-}
-
-struct EnvironmentSummary {
-  size_t variable_count = 0;
-  const char* preload_list = "";
-  bool has_socket = false;
-  bool is_listing_libraries = false;  // as ldd does
-};
-
-EnvironmentSummary summarize_environment(Strings environment) {
-  EnvironmentSummary summary;
-  for (; environment != nullptr && *environment != nullptr; ++environment) {
-    ++summary.variable_count;
-    if (const char* list = get_value(*environment, kPreloadVariable)) summary.preload_list = list;
-    if (const char* name = get_value(*environment, kClientSocketVariable)) {
-      summary.has_socket = *name != 0;
-    }
-    if (get_value(*environment, "LD_TRACE_LOADED_OBJECTS")) summary.is_listing_libraries = true;
-  }
-  return summary;
-}
-
-// Returns execute(environment), or its result for a corrected copy of `environment`.
-template <typename Execute>
-int execute_with_hook(Strings environment, Execute execute) {
-  const HookPath hook = get_hook_path();
-  if (hook.directory_end == nullptr) return execute(environment);
-  const EnvironmentSummary summary = summarize_environment(environment);
-  const bool has_hook = find_last(summary.preload_list, kHookEntrySuffix) != nullptr;
-  const bool needs_hook =
-      summary.has_socket && !summary.is_listing_libraries && is_readable(hook.path);
-  if (has_hook == needs_hook) return execute(environment);
-
-  const size_t entry_size = hook.get_path_size(kHookEntrySuffix);
-  auto* entry = static_cast<char*>(__builtin_alloca(entry_size));
-  hook.write_path(entry, kHookEntrySuffix);
-  auto* variable = static_cast<char*>(__builtin_alloca(
-      get_length(kPreloadVariable) + get_length(summary.preload_list) + entry_size + 2));
-  char* list = copy_text(copy_text(variable, kPreloadVariable), "=");
-  char* end = copy_text(list, summary.preload_list);
-  if (needs_hook) {
-    copy_text(copy_text(end, end == list ? "" : ":"), entry);
-  } else if (!remove_entry(list, entry)) {
-    return execute(environment);  // the entry is another installation's
-  }
-  auto** copy = static_cast<char**>(__builtin_alloca((summary.variable_count + 2) * sizeof(char*)));
-  size_t count = 0;
-  for (size_t index = 0; index < summary.variable_count; ++index) {
-    if (!get_value(environment[index], kPreloadVariable)) copy[count++] = environment[index];
-  }
-  if (*list != 0) copy[count++] = variable;
-  copy[count] = nullptr;
-  return execute(copy);
-}
-
 #define BANYAN_FIND_NEXT(name) find_function<decltype(name)>(find_hook()->l_next, #name)
 
-// Another library may intercept these functions too, so it gets the program's own call if possible.
+// Another library may intercept execv or execvp too. It gets the program's own call, unless the
+// entry must be added or removed.
+bool must_forward_unchanged(decltype(&execv) next_function, decltype(&execv) libc_function) {
+  if (next_function == libc_function) return false;
+  const EnvironmentSummary summary = summarize_environment(environ);
+  return has_entry(summary.preload_list) == needs_entry(summary, get_hook_path());
+}
+
 int execute_path(const char* path, Strings arguments) {
+  auto* const next_execv = BANYAN_FIND_NEXT(execv);
+  if (must_forward_unchanged(next_execv, BANYAN_FIND_IN_LIBC(execv))) {
+    return next_execv(path, arguments);
+  }
   return execute_with_hook(environ, [&](Strings environment) {
-    return environment == environ ? BANYAN_FIND_NEXT(execv)(path, arguments)
+    return environment == environ ? next_execv(path, arguments)
                                   : BANYAN_FIND_NEXT(execve)(path, arguments, environment);
   });
 }
 
 int execute_name(const char* name, Strings arguments) {
+  auto* const next_execvp = BANYAN_FIND_NEXT(execvp);
+  if (must_forward_unchanged(next_execvp, BANYAN_FIND_IN_LIBC(execvp))) {
+    return next_execvp(name, arguments);
+  }
   return execute_with_hook(environ, [&](Strings environment) {
-    return environment == environ ? BANYAN_FIND_NEXT(execvp)(name, arguments)
+    return environment == environ ? next_execvp(name, arguments)
                                   : BANYAN_FIND_NEXT(execvpe)(name, arguments, environment);
   });
 }
@@ -121,21 +58,57 @@ int collect_arguments(const char* first_argument, va_list& list, Execute execute
   return execute(arguments);
 }
 
-// These runtimes are written in Go, and so pass their initial environment to a container without
-// calling libc.
-[[gnu::constructor]] void handle_container_runtime(int count, char** arguments,
-                                                   char** environment) {
-  if (count == 0) return;
-  const char* separator = find_last(arguments[0], "/");
-  const char* name = separator == nullptr ? arguments[0] : separator + 1;
-  if (!is_equal(name, "apptainer") && !is_equal(name, "singularity") && !is_equal(name, "podman")) {
-    return;
+using SpawnFunction = int(pid_t*, const char*, const posix_spawn_file_actions_t*,
+                          const posix_spawnattr_t*, Strings, Strings);
+
+int spawn_process(const char* function_name, SymbolVersion version, pid_t* pid, const char* path,
+                  const posix_spawn_file_actions_t* actions, const posix_spawnattr_t* attributes,
+                  Strings arguments, Strings environment) {
+  auto* const spawn = find_function<SpawnFunction>(find_hook()->l_next, function_name, version);
+  return execute_with_hook(environment, [&](Strings variables) {
+    return spawn(pid, path, actions, attributes, arguments, variables);
+  });
+}
+
+// Writes `text` as one word of the shell. Returns the address of the NUL.
+char* write_quoted(char* destination, const char* text) {
+  destination = copy_text(destination, "'");
+  for (; *text != 0; ++text) {
+    destination =
+        *text == '\'' ? copy_text(destination, "'\\''") : copy_text(destination, text, text + 1);
   }
-  const HookPath hook = get_hook_path();
-  if (hook.directory_end == nullptr) return;
-  auto* entry = static_cast<char*>(__builtin_alloca(hook.get_path_size(kHookEntrySuffix)));
-  hook.write_path(entry, kHookEntrySuffix);
-  remove_entry(const_cast<char*>(summarize_environment(environment).preload_list), entry);
+  return copy_text(destination, "'");
+}
+
+size_t get_quoted_length(const char* text) {
+  size_t length = 2;
+  for (; *text != 0; ++text) length += *text == '\'' ? 4 : 1;
+  return length;
+}
+
+// Returns execute(command). system and popen pass `environ`, which other threads may read, to the
+// shell. So if that lacks the entry, the shell executes itself again with it.
+template <typename Execute>
+auto run_shell_with_hook(const char* command, Execute execute) {
+  constexpr size_t kMaxArgumentSize = size_t{128} * 1024;  // the kernel's MAX_ARG_STRLEN
+  constexpr const char* kAssignment = "LD_PRELOAD=";
+  constexpr const char* kShellCommand = " exec /bin/sh -c -- ";
+  constexpr const char* kShellName = " sh";
+  if (command == nullptr || has_entry(summarize_environment(environ).preload_list)) {
+    return execute(command);
+  }
+  return execute_with_hook(environ, [&](Strings environment) {
+    if (environment == environ) return execute(command);
+    const char* list = summarize_environment(environment).preload_list;
+    const size_t size = get_length(kAssignment) + get_quoted_length(list) +
+                        get_length(kShellCommand) + get_quoted_length(command) +
+                        get_length(kShellName) + 1;
+    if (size > kMaxArgumentSize) return execute(command);
+    auto* script = static_cast<char*>(__builtin_alloca(size));
+    char* end = write_quoted(copy_text(script, kAssignment), list);
+    copy_text(write_quoted(copy_text(end, kShellCommand), command), kShellName);
+    return execute(script);
+  });
 }
 
 }  // namespace
@@ -198,16 +171,43 @@ int execle(const char* path, const char* first_argument, ...) noexcept {
 
 int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
                 const posix_spawnattr_t* attributes, Strings arguments, Strings environment) {
-  return execute_with_hook(environment, [&](Strings variables) {
-    return BANYAN_FIND_NEXT(posix_spawn)(pid, path, actions, attributes, arguments, variables);
-  });
+  return spawn_process("posix_spawn", SymbolVersion::kDefault, pid, path, actions, attributes,
+                       arguments, environment);
 }
 
 int posix_spawnp(pid_t* pid, const char* name, const posix_spawn_file_actions_t* actions,
                  const posix_spawnattr_t* attributes, Strings arguments, Strings environment) {
-  return execute_with_hook(environment, [&](Strings variables) {
-    return BANYAN_FIND_NEXT(posix_spawnp)(pid, name, actions, attributes, arguments, variables);
-  });
+  return spawn_process("posix_spawnp", SymbolVersion::kDefault, pid, name, actions, attributes,
+                       arguments, environment);
+}
+
+#ifdef __x86_64__
+// These versions run a script without "#!" through the shell.
+asm(".symver banyan_old_spawn, posix_spawn@GLIBC_2.2.5");
+asm(".symver banyan_old_spawnp, posix_spawnp@GLIBC_2.2.5");
+
+extern "C" int banyan_old_spawn(pid_t* pid, const char* path,
+                                const posix_spawn_file_actions_t* actions,
+                                const posix_spawnattr_t* attributes, Strings arguments,
+                                Strings environment) {
+  return spawn_process("posix_spawn", SymbolVersion::kHidden, pid, path, actions, attributes,
+                       arguments, environment);
+}
+
+extern "C" int banyan_old_spawnp(pid_t* pid, const char* name,
+                                 const posix_spawn_file_actions_t* actions,
+                                 const posix_spawnattr_t* attributes, Strings arguments,
+                                 Strings environment) {
+  return spawn_process("posix_spawnp", SymbolVersion::kHidden, pid, name, actions, attributes,
+                       arguments, environment);
+}
+#endif
+
+int system(const char* command) { return run_shell_with_hook(command, BANYAN_FIND_NEXT(system)); }
+
+FILE* popen(const char* command, const char* mode) {
+  return run_shell_with_hook(
+      command, [mode](const char* script) { return BANYAN_FIND_NEXT(popen)(script, mode); });
 }
 
 #pragma GCC visibility pop

@@ -3,17 +3,12 @@
 #pragma once
 
 #include "pmi/pmix/client_files.hpp"
-#include "pmi/pmix/preload/loaded_library.hpp"
+#include "pmi/pmix/preload/libc_functions.hpp"
 
-// The hook loads without these, as it does in a program without libc.
-#pragma weak _r_debug
+// The hook loads without it, as it does in a program without libc.
 #pragma weak environ
 
 namespace banyan::pmi::preload {
-
-// The first element of the loader's list is the program. Its initial libraries follow in the order
-// of the symbol search, and are never removed.
-inline const link_map* get_program() { return &_r_debug == nullptr ? nullptr : _r_debug.r_map; }
 
 inline const link_map* find_library_at(const void* code_address) {
   const link_map* result = nullptr;
@@ -34,16 +29,18 @@ inline const link_map* find_hook() {
 
 // Returns the first definition of `name` in `library` and its successors, or nullptr.
 template <typename Function>
-Function* find_function(const link_map* library, const char* name) {
+Function* find_function(const link_map* library, const char* name,
+                        SymbolVersion version = SymbolVersion::kDefault) {
   for (; library != nullptr; library = library->l_next) {
-    if (void* function = LoadedLibrary(*library).find_function(name)) {
+    if (void* function = LoadedLibrary(*library).find_function(name, version)) {
       return reinterpret_cast<Function*>(function);
     }
   }
   return nullptr;
 }
 
-#define BANYAN_FIND_FUNCTION(name) find_function<decltype(name)>(get_program(), #name)
+// Precedes the path in an entry of LD_PRELOAD that the process's caller had not set.
+inline constexpr const char* kRestoredEntryPrefix = "/./.";
 
 // The path of the hook's file, which starts with PREFIX/lib/banyan.
 struct HookPath {
@@ -57,12 +54,15 @@ struct HookPath {
 
   const char* path = "";
   const char* directory_end = nullptr;  // null: the file is not part of an installation
+  bool is_restored = false;             // the loader's path has kRestoredEntryPrefix before `path`
 };
 
 inline HookPath get_hook_path() {
   const link_map* hook = find_hook();
   if (hook == nullptr) return {};
-  return {hook->l_name, find_last(hook->l_name, kHookDirectorySuffix)};
+  const char* unprefixed_path = skip_prefix(hook->l_name, kRestoredEntryPrefix);
+  const char* path = unprefixed_path == nullptr ? hook->l_name : unprefixed_path;
+  return {path, find_last(path, kHookDirectorySuffix), unprefixed_path != nullptr};
 }
 
 }  // namespace banyan::pmi::preload

@@ -26,7 +26,7 @@ bool is_libpmix(const link_map& library) {
 // The program keeps libpmix's client if its glibc is too old for banyan's.
 void install_client(const link_map& libpmix) {
   const HookPath hook = get_hook_path();
-  auto* const open_library = BANYAN_FIND_FUNCTION(dlopen);
+  auto* const open_library = BANYAN_FIND_IN_LIBC(dlopen);
   if (hook.directory_end == nullptr || open_library == nullptr) return;
   auto* path = static_cast<char*>(__builtin_alloca(hook.get_path_size(kClientLibrarySuffix)));
   hook.write_path(path, kClientLibrarySuffix);
@@ -35,7 +35,7 @@ void install_client(const link_map& libpmix) {
     auto* const install = find_function<void(const link_map*)>(client, kClientInstallerName);
     if (install != nullptr) install(&libpmix);
   } else {
-    BANYAN_FIND_FUNCTION(dlerror)();
+    BANYAN_FIND_IN_LIBC(dlerror)();
   }
 }
 
@@ -50,10 +50,10 @@ void check_library(const link_map* library) {
   if (program == nullptr || LoadedLibrary(*program).find_symbol("__gmon_start__") == nullptr) {
     return;
   }
-  auto* const iterate_libraries = BANYAN_FIND_FUNCTION(dl_iterate_phdr);
+  auto* const iterate_libraries = BANYAN_FIND_IN_LIBC(dl_iterate_phdr);
   iterate_libraries(
       [](dl_phdr_info* executable, size_t, void*) {
-        LibraryWriter(*executable, BANYAN_FIND_FUNCTION(getauxval)(AT_PAGESZ))
+        LibraryWriter(*executable, BANYAN_FIND_IN_LIBC(getauxval)(AT_PAGESZ))
             .redirect_symbol(*LoadedLibrary(*executable).find_symbol("__gmon_start__"),
                              reinterpret_cast<void*>(&__gmon_start__));
         return 1;

@@ -9,6 +9,10 @@
 
 namespace banyan::pmi::preload {
 
+// A library keeps a function's old behaviour as a hidden version, for programs that were linked
+// with it.
+enum class SymbolVersion : uint8_t { kDefault, kHidden };
+
 // NOLINTBEGIN(performance-no-int-to-ptr): ELF has addresses as integers
 class LoadedLibrary {
  public:
@@ -43,13 +47,14 @@ class LoadedLibrary {
     return offset == 0 ? "" : get_table<char>(DT_STRTAB) + offset;
   }
 
-  // Returns the default version of a function that the library defines, or nullptr.
-  const Elf64_Sym* find_symbol(const char* name) const {
+  // Returns a function that the library defines, or nullptr.
+  const Elf64_Sym* find_symbol(const char* name,
+                               SymbolVersion version = SymbolVersion::kDefault) const {
     const auto* table = get_table<uint32_t>(DT_GNU_HASH);
     if (table == nullptr) {
       table = get_table<uint32_t>(DT_HASH);
       for (uint32_t index = 1; table != nullptr && index < table[1]; ++index) {
-        if (const Elf64_Sym* symbol = match_symbol(index, name)) return symbol;
+        if (const Elf64_Sym* symbol = match_symbol(index, name, version)) return symbol;
       }
       return nullptr;
     }
@@ -61,20 +66,22 @@ class LoadedLibrary {
     for (const char* text = name; *text != 0; ++text) hash = (33 * hash) + *text;
     for (uint32_t index = table[0] == 0 ? 0 : buckets[hash % table[0]]; index != 0; ++index) {
       if ((hashes[index] | 1) == (hash | 1)) {
-        if (const Elf64_Sym* symbol = match_symbol(index, name)) return symbol;
+        if (const Elf64_Sym* symbol = match_symbol(index, name, version)) return symbol;
       }
       if ((hashes[index] & 1) != 0) break;  // the end of the bucket
     }
     return nullptr;
   }
 
-  void* find_function(const char* name) const {
-    const Elf64_Sym* symbol = find_symbol(name);
+  // A library without a hidden version of `name` serves all callers with its default one.
+  void* find_function(const char* name, SymbolVersion version = SymbolVersion::kDefault) const {
+    const Elf64_Sym* symbol = find_symbol(name, version);
+    if (symbol == nullptr && version == SymbolVersion::kHidden) symbol = find_symbol(name);
     return symbol == nullptr ? nullptr : reinterpret_cast<void*>(base_ + symbol->st_value);
   }
 
  private:
-  const Elf64_Sym* match_symbol(uint32_t index, const char* name) const {
+  const Elf64_Sym* match_symbol(uint32_t index, const char* name, SymbolVersion version) const {
     constexpr Elf64_Half kHiddenVersionFlag = 0x8000;
     const Elf64_Sym& symbol = get_table<Elf64_Sym>(DT_SYMTAB)[index];
     if (symbol.st_shndx == SHN_UNDEF || ELF64_ST_TYPE(symbol.st_info) != STT_FUNC ||
@@ -82,7 +89,8 @@ class LoadedLibrary {
       return nullptr;
     }
     const auto* versions = get_table<Elf64_Half>(DT_VERSYM);
-    return versions != nullptr && (versions[index] & kHiddenVersionFlag) != 0 ? nullptr : &symbol;
+    const bool is_hidden = versions != nullptr && (versions[index] & kHiddenVersionFlag) != 0;
+    return is_hidden == (version == SymbolVersion::kHidden) ? &symbol : nullptr;
   }
 
   uintptr_t base_;

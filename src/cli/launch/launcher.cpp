@@ -100,6 +100,10 @@ void Launcher::add_frame_handlers() {
         ++output_frame_count_;
         confirmation_timer_.start_unless_pending({}, [this] { confirm_written_output(); });
       });
+  dispatcher_.add_handler<wire::OutputTruncated>(
+      [this](const wire::OutputTruncated&, const Frame& frame) {
+        output_files_.adopt_files(as_string_view(frame.payload.get_span()));
+      });
   dispatcher_.add_handler<wire::PhaseEndedT>(std::bind_front(&Launcher::handle_phase_ended, this));
   dispatcher_.add_handler<wire::LaunchStatusT>(
       [this](const wire::LaunchStatusT& status) { console_.show_progress(status.text); });

@@ -6,6 +6,7 @@
 
 #include <asio/post.hpp>
 #include <csignal>
+#include <filesystem>
 #include <thread>
 
 #include "cli/text/diagnostic.hpp"
@@ -55,17 +56,27 @@ RootRelay::RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options,
   send_heartbeat();
 }
 
-// A slow file system must not delay the heartbeats.
+// A slow file system must not delay the heartbeats. Earlier jobs may have renamed or replaced the
+// files since the submission, and a rank may do so before the launcher runs again, so the launcher
+// takes the relay's descriptors.
 void RootRelay::start_truncation() {
   if (std::exchange(has_started_truncation_, true)) return;
   std::thread([this] {
     std::string error_text;
+    std::string descriptor_directory;
     try {
+      if (output_files_.reopen_files()) {
+        descriptor_directory = std::filesystem::canonical("/proc/self/fd");
+      }
       output_files_.truncate_files();
-    } catch (const std::system_error& error) {
+    } catch (const std::runtime_error& error) {
       error_text = error.what();
     }
-    asio::post(tree_.get_context(), [this, error_text] {
+    asio::post(tree_.get_context(), [this, error_text, descriptor_directory] {
+      if (!descriptor_directory.empty()) {
+        launcher_.send_frame(make_frame(wire::OutputTruncatedT{},
+                                        Bytes::copy_from(as_byte_span(descriptor_directory))));
+      }
       truncation_error_ = error_text;
       answer_truncation_requests();
     });

@@ -12,8 +12,9 @@ namespace banyan::cli {
 
 // The relay takes over the connection of `tree`, which the caller must not use again. The caller
 // must have blocked all signals.
-// The relay truncates output_files when the first job is about to start, because the launcher may
-// be stopped.
+// The relay reopens and truncates output_files when the first job is about to start, because the
+// launcher may be stopped. If a path names another file by then, the launcher gets OutputTruncated,
+// whose payload is the argument of OutputFiles::adopt_files.
 ForkedRoot fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options,
                            const OutputFiles& output_files);
 

@@ -15,6 +15,7 @@
 #include "core/base/placeholders.hpp"
 #include "core/topology/job_map.hpp"
 #include "os/io/io.hpp"
+#include "os/io/system_error.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -132,7 +133,9 @@ struct OutputFiles::File {
                       handle_result(os::write_fully(descriptor.get(), text));
                     }
                   }),
-        descriptor(open_output_file(path, time_limit)) {}
+        descriptor(open_output_file(path, time_limit)),
+        follows_path(os::is_regular_file(descriptor.get()) &&
+                     !is_standard_stream(descriptor.get())) {}
 
   void handle_result(int error_number) {
     if (error_number == 0 || failure) return;
@@ -148,6 +151,7 @@ struct OutputFiles::File {
   std::string path;
   LineAssembler assembler;
   os::FileDescriptor descriptor;  // empty once there is write_to_fifo
+  bool follows_path;              // whether reopen_files applies to it
   std::set<JobId> job_ids;        // the unfinished ones
   std::function<void(std::string_view)> write_to_fifo;
   ErrorHandler on_error;
@@ -176,6 +180,32 @@ void OutputFiles::truncate_files() const {
     if (!file->descriptor || file->keeps_content) continue;
     if (truncate_result_file(file->descriptor.get())) continue;
     throw std::system_error(errno, std::generic_category(), "cannot truncate " + path);
+  }
+}
+
+bool OutputFiles::reopen_files() const {
+  bool has_new_file = false;
+  for (const auto& [path, file] : files_by_path_) {
+    if (!file->follows_path) continue;
+    // Unlike stat, an open bypasses the caches of NFS.
+    const os::FileDescriptor current = open_output_file(path, {});
+    if (os::is_same_regular_file(current.get(), file->descriptor.get())) continue;
+    os::check_result(::dup3(current.get(), file->descriptor.get(), O_CLOEXEC), "dup3");
+    has_new_file = true;
+  }
+  return has_new_file;
+}
+
+void OutputFiles::adopt_files(std::string_view descriptor_directory) {
+  for (const auto& [path, file] : files_by_path_) {
+    if (!file->follows_path) continue;
+    const std::string link = fmt::format("{}/{}", descriptor_directory, file->descriptor.get());
+    os::FileDescriptor current(::open(link.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+    if (current) {
+      file->descriptor = std::move(current);
+    } else {
+      file->handle_result(errno);
+    }
   }
 }
 

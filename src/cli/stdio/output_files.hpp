@@ -47,6 +47,12 @@ class OutputFiles {
   bool empty() const { return files_by_path_.empty(); }
   // Call it once the run can no longer be refused. Throws std::system_error.
   void truncate_files() const;
+  // For a forked process: opens each regular file's path again, under the same descriptor number.
+  // Returns whether a path now names another file. Throws as add_job, or std::system_error.
+  bool reopen_files() const;
+  // Switches to the files that reopen_files has opened. descriptor_directory is /proc/PID/fd of
+  // that process. Call it after start_writing, and before the first output.
+  void adopt_files(std::string_view descriptor_directory);
   // Call it before the first output.
   void start_writing(Console& console, const ErrorHandler& on_error);
 

@@ -111,3 +111,34 @@ def test_queued_job_truncates_its_file_only_at_its_start(banyan, tmp_path, is_de
             job.find_launcher().resume()
             job.wait_for_exit().assert_success()
     assert path.read_text() == ("earlier\n" if is_dependency_killed else "later\n")
+
+
+def test_queued_job_writes_the_file_that_its_path_names_at_its_start(banyan, tmp_path):
+    (tmp_path / "log").write_text("earlier\n")
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1, "--ppn", 1) as tree:
+        script = "until [ -e gate ]; do sleep 0.02; done; mv log archive"
+        job_id = tree.start_detached_job("sh", "-c", script)
+        script = "echo later; mv log renamed"
+        job = tree.start_command("run", "--after", job_id, "--output", "log", "sh", "-c", script)
+        wait_until(lambda: len(tree.list_jobs()) == 2, "the dependent job is queued")
+        job.find_launcher().suspend()
+        (tmp_path / "gate").touch()
+        wait_until((tmp_path / "renamed").exists, "the dependent job has run")
+        job.find_launcher().resume()
+        job.wait_for_exit().assert_success()
+    assert (tmp_path / "archive").read_text() == "earlier\n"
+    assert (tmp_path / "renamed").read_text() == "later\n"
+    assert not (tmp_path / "log").exists()
+
+
+def test_queued_job_fails_if_its_output_directory_is_gone(banyan, tmp_path):
+    (tmp_path / "run").mkdir()
+    (tmp_path / "run/log").write_text("earlier\n")
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1, "--ppn", 1) as tree:
+        script = "until [ -e gate ]; do sleep 0.02; done; mv run archive"
+        job_id = tree.start_detached_job("sh", "-c", script)
+        job = tree.start_command("run", "--after", job_id, "--output", "run/log", "echo", "later")
+        wait_until(lambda: len(tree.list_jobs()) == 2, "the dependent job is queued")
+        (tmp_path / "gate").touch()
+        job.wait_for_exit().assert_failure(125, "cannot create the output file")
+    assert (tmp_path / "archive/log").read_text() == "earlier\n"

@@ -103,10 +103,23 @@ bool is_stdin_file_or_pipe() {
   return ::fstat(STDIN_FILENO, &input) == 0 && (S_ISREG(input.st_mode) || S_ISFIFO(input.st_mode));
 }
 
+// The nodes replace only the name of launch_host, so a rank's own host name is changed to that.
+void rename_rank_host(const JobRequest& request, const std::string& launch_host,
+                      std::vector<std::string>& environment) {
+  for (const char* name : {"HOSTNAME", "HOST"}) {
+    if (std::ranges::count(request.member_variable_names, name) != 0) continue;
+    const auto value = os::find_variable(environment, name);
+    if (value && !launch_host.starts_with(*value) && asio::ip::host_name().starts_with(*value)) {
+      os::set_variable(environment, fmt::format("{}={}", name, launch_host));
+    }
+  }
+}
+
 // A cold launch in a rank has that rank's part of the user's GPU lists.
 std::vector<std::string> list_user_variables(const JobRequest& request) {
   const os::UserEnvironment& user = get_user_environment();
   std::vector<std::string> environment = user.variables;
+  if (user.launch_host) rename_rank_host(request, *user.launch_host, environment);
   if (request.is_queued) return environment;
   for (const std::string& name :
        find_user_gpu_lists(user.variables, request.has_site_task_prolog)) {

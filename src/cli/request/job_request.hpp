@@ -47,6 +47,7 @@ struct JobRequest {
       false;  // --gpus-per-rank or --gpu-bind, which override the scheduler's request
   std::optional<wire::GpuBindingT> gpu_binding;  // for programs that have none
   bool has_mpi_world = true;
+  std::vector<std::string> member_variable_names;  // of a step: set by its member's options
   std::string task_prolog;
   bool has_site_task_prolog = false;  // in slurm.conf
   bool inherits_environment = true;

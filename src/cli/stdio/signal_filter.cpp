@@ -4,6 +4,7 @@
 #include <array>
 #include <csignal>
 
+#include "cli/stdio/termination_signals.hpp"
 #include "os/process/scheduler_signals.hpp"
 
 namespace banyan::cli {
@@ -23,7 +24,10 @@ bool is_ignored_sender(const siginfo_t& information) {
 }
 
 void filter_signal(int signal_number, siginfo_t* information, void* /*context*/) {
-  if (is_ignored_sender(*information)) return;
+  if (is_ignored_sender(*information)) {
+    record_signal(signal_number);
+    return;
+  }
   if (const sighandler_t handler = filtered_handlers[signal_number]; handler != SIG_DFL) {
     handler(signal_number);
     return;

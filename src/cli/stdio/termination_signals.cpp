@@ -18,7 +18,7 @@ namespace {
 // `timeout` sends one signal twice: to its child and to its process group.
 constexpr std::chrono::milliseconds kDuplicateSignalInterval{100};
 
-bool has_received_interrupt = false;
+std::atomic<bool> has_received_interrupt;
 std::atomic<int> deferred_signal_number;
 std::atomic<std::chrono::steady_clock::time_point> deferred_signal_time;
 
@@ -33,12 +33,12 @@ void defer_signal(int signal_number) {
   }
 }
 
+}  // namespace
+
 int record_signal(int signal_number) {
-  has_received_interrupt |= signal_number == SIGINT;
+  if (signal_number == SIGINT) has_received_interrupt = true;
   return signal_number;
 }
-
-}  // namespace
 
 bool TerminationFilter::is_new_request(int signal_number) {
   record_signal(signal_number);

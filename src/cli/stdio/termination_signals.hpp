@@ -21,6 +21,8 @@ std::string describe_termination(int signal_number);
 // Requires that no other thread accepts it.
 int wait_for_termination_signal(std::chrono::milliseconds timeout);
 
+// Records a received signal for raise_received_interrupt, and returns it. Async-signal-safe.
+int record_signal(int signal_number);
 // Ends the process by SIGINT if it has received one, and that is the cause of exit_status. A shell
 // continues its script or loop after a command that only exits.
 void raise_received_interrupt(int exit_status);

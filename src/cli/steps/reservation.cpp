@@ -82,6 +82,7 @@ void Reservation::apply_member_settings(RunRequest& request) const {
   inherit("--pmix-client", job.pmix_client, member.pmix_client);
   inherit("--store-limit", job.store_limit_bytes, member.store_limit_bytes);
   job.is_unbuffered |= member.is_unbuffered;
+  job.member_variable_names = member.explicit_variable_names;
   for (const auto& entry : member.assigned_cpus) {
     job.binding.assigned_cpus[entry->host] = unpack_listed_indexes(entry->task_cpus);
   }

@@ -284,11 +284,11 @@ void JobCoordinator::signal_job(const wire::SignalJobT& request) {
   }
   const bool stops_ranks = request.signal_number == SIGSTOP || request.signal_number == SIGTSTP;
   for (const JobRun* child : runs_.list_children(*run)) {
-    // A child with a launcher gets the signal from that process, which is one of its parent's,
-    // unless the signal stops or continues the process.
-    const bool is_forwarded = !is_spawned(child->job.spec) && request.signal_number != SIGSTOP &&
-                              request.signal_number != SIGCONT;
-    if (is_forwarded || (child->phase == RunPhase::kEnding && stops_ranks)) continue;
+    // A child with a launcher is a step, to which JobSignals sends all signals but these two.
+    const bool is_sent_by_queue = !is_spawned(child->job.spec) &&
+                                  request.signal_number != SIGSTOP &&
+                                  request.signal_number != SIGCONT;
+    if (is_sent_by_queue || (child->phase == RunPhase::kEnding && stops_ranks)) continue;
     signal_job({.job_id = child->job.id,
                 .signal_number = request.signal_number,
                 .request_id = request.request_id});

@@ -67,7 +67,6 @@ Environment find_login_changes(const Environment& launcher, const Environment& l
 
 Environment NodeEnvironment::make_job_environment(const wire::JobSpecT& job) const {
   Environment environment = job.environment;
-  if (inherited_changes.empty() && login_variables.empty()) return environment;
   const bool is_launch_host = job.launch_host == host_name;
   Environment changes;
   for (const char* name : {"HOSTNAME", "HOST"}) {

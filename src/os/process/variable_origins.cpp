@@ -10,6 +10,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <sstream>
 
@@ -59,6 +60,20 @@ std::vector<Field> parse_fields(std::string_view record) {
 std::string hash_scheduler_job(std::span<const std::string> environment) {
   const std::string entry = find_scheduler_job(environment);
   return entry.empty() ? entry : hash_entry(entry);
+}
+
+// A script may give a job id a default outside a scheduler, but a real job also lists its hosts.
+bool has_scheduler_hosts(std::span<const std::string> environment) {
+  constexpr auto kHostLists = std::to_array<std::pair<std::string_view, std::string_view>>(
+      {{"SLURM_JOB_ID=", "SLURM_JOB_NODELIST"},
+       {"PBS_JOBID=", "PBS_NODEFILE"},
+       {"LSB_JOBID=", "LSB_MCPU_HOSTS"},
+       {"LSB_JOBID=", "LSB_DJOB_HOSTFILE"},
+       {"PE_HOSTFILE=", "PE_HOSTFILE"}});
+  const std::string job_entry = find_scheduler_job(environment);
+  return std::ranges::any_of(kHostLists, [&](const auto& list) {
+    return job_entry.starts_with(list.first) && find_variable(environment, list.second);
+  });
 }
 
 }  // namespace
@@ -146,7 +161,7 @@ UserEnvironment restore_user_environment(std::vector<std::string> environment) {
   UserEnvironment user;
   const std::string job_hash = hash_scheduler_job(environment);
   user.is_in_submitted_job = std::ranges::any_of(fields, [&](const Field& field) {
-    return field.letter == kJobField && !job_hash.empty() && field.hash != job_hash;
+    return field.letter == kJobField && field.hash != job_hash && has_scheduler_hosts(environment);
   });
   std::map<std::string, std::string> names_by_hash;
   for (const std::string& entry : environment) {

@@ -8,4 +8,4 @@ A tester found it. The program was not found, unlike under srun.
 
 **Test.** The reproducer `task_prolog_path_is_ignored`.
 
-**Cost.** Such a job learns of a missing program only when its ranks start.
+**Cost.** Such a job learned of a missing program only when its ranks started, until [a later fix](task-prolog-skips-program-check.md).

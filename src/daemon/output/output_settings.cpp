@@ -37,6 +37,11 @@ std::optional<std::string> find_python_module_directory() {
   return directory;
 }
 
+const std::optional<std::string>& get_python_module_directory() {
+  static const std::optional<std::string> directory = find_python_module_directory();
+  return directory;
+}
+
 }  // namespace
 
 OutputSettings::OutputSettings(const Job& job, NodeIndex node)
@@ -164,8 +169,18 @@ std::vector<std::string> OutputSettings::get_default_variables() {
 void OutputSettings::add_python_variables(std::vector<std::string>& environment) {
   if (os::find_variable(environment, "PYTHONUNBUFFERED")) return;
   environment.emplace_back("PYTHONUNBUFFERED=1");
-  static const std::optional<std::string> module_directory = find_python_module_directory();
-  if (!module_directory) return;
+  add_python_module(environment);
+}
+
+bool OutputSettings::has_python_module(std::span<const std::string> environment) {
+  const auto& module_directory = get_python_module_directory();
+  const auto path = os::find_variable(environment, "PYTHONPATH");
+  return module_directory && path && fmt::format("{}:", *path).starts_with(*module_directory + ':');
+}
+
+void OutputSettings::add_python_module(std::vector<std::string>& environment) {
+  const auto& module_directory = get_python_module_directory();
+  if (!module_directory || has_python_module(environment)) return;
   const std::string_view user_path = os::find_variable(environment, "PYTHONPATH").value_or("");
   // An empty element would mean the working directory.
   os::set_variable(environment, fmt::format("PYTHONPATH={}{}{}", *module_directory,

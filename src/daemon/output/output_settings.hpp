@@ -44,6 +44,9 @@ class OutputSettings {
   static std::vector<std::string> get_default_variables();
   // Likewise for Python, unless `environment` has PYTHONUNBUFFERED.
   static void add_python_variables(std::vector<std::string>& environment);
+  // Whether PYTHONPATH starts with the module that those variables need.
+  static bool has_python_module(std::span<const std::string> environment);
+  static void add_python_module(std::vector<std::string>& environment);
 
  private:
   struct RankFile {

@@ -84,11 +84,10 @@ void JobProcesses::evict_cached_files() {
 
 void JobProcesses::prepare_ranks() {
   const auto on_result = bind_weakly([this](const auto& error) { handle_prepare_result(error); });
-  context_.spawn_pool.submit_tasks(job_id_, {[spawner = spawner_, on_result](os::DescriptorSlots&) {
-                                     return [on_result, error = spawner->prepare_ranks()] {
-                                       on_result(error);
-                                     };
-                                   }});
+  context_.spawn_pool.submit_tasks(
+      job_id_, {[spawner = spawner_, on_result](os::DescriptorSlots& slots) {
+        return [on_result, error = spawner->prepare_ranks(slots)] { on_result(error); };
+      }});
 }
 
 void JobProcesses::handle_prepare_result(const std::optional<LaunchError>& error) {

@@ -1,6 +1,8 @@
 #include "daemon/ranks/rank_spawner.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <paths.h>
 
 #include <algorithm>
 #include <csignal>
@@ -89,12 +91,21 @@ std::vector<std::string> get_rank_arguments(const wire::ProgramT& program, Rank 
   return arguments;
 }
 
+// Requires that the task prologs have run. Throws std::system_error.
+std::string find_rank_executable(const os::ProcessOptions& options) {
+  const std::string& name = options.arguments.front();
+  return os::select_executable(
+      name, os::list_executable_paths(name, options.environment, options.working_directory,
+                                      /*searches_working_directory=*/true));
+}
+
 }  // namespace
 
 RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_count,
                          const NodeEnvironment& node_environment)
     : nice_increment_(os::get_rank_nice_increment(job.local_ranks.size() * machine_node_count)),
       timer_slack_(os::get_rank_timer_slack(job.local_ranks.size() * machine_node_count)),
+      local_ranks_(job.local_ranks),
       ranks_without_program_(job.local_ranks),
       settings_(job, node),
       output_(job, node),
@@ -139,7 +150,7 @@ void RankSpawner::use_broadcast_files(const std::string& directory) {
   }
 }
 
-std::optional<LaunchError> RankSpawner::prepare_ranks() {
+std::optional<LaunchError> RankSpawner::prepare_ranks(os::DescriptorSlots& slots) {
   if (!ranks_without_program_.empty()) {
     return LaunchError{kLaunchFailureStatus,
                        "no program is given for ranks " + ranks_without_program_.to_string()};
@@ -152,6 +163,10 @@ std::optional<LaunchError> RankSpawner::prepare_ranks() {
     gpus_.assign_gpus(settings_.get_cpu_masks());
     if (!gpus_.get_warning().empty()) warnings_.push_back(gpus_.get_warning());
     if (needs_port_) port_reservation_ = reserve_port();
+    for (const Program& program : programs_) {
+      if (!program.needs_prolog_path) continue;
+      if (auto error = check_prolog_path(program, slots)) return error;
+    }
     output_.create_files();
   } catch (const ShortageError& error) {
     warnings_.clear();
@@ -180,12 +195,40 @@ std::optional<LaunchError> RankSpawner::resolve_program(Program& program) const 
   }
   if (!program.executable.empty()) return std::nullopt;  // a copy of --broadcast
   const bool is_searched = program.spec.arguments.front().find('/') == std::string::npos;
-  if (is_searched && !task_prolog_.empty()) return std::nullopt;  // it may export PATH
+  const bool is_searched_after_prologs = is_searched && !task_prolog_.empty();
   try {
-    program.executable =
+    std::string executable =
         os::select_executable(program.spec.arguments.front(), list_executable_paths(program));
+    if (!is_searched_after_prologs) program.executable = std::move(executable);
+  } catch (const std::system_error& error) {
+    if (!is_searched_after_prologs) return make_launch_error(error);
+    program.needs_prolog_path = true;
+  }
+  return std::nullopt;
+}
+
+std::optional<LaunchError> RankSpawner::check_prolog_path(const Program& program,
+                                                          os::DescriptorSlots& slots) const {
+  const Rank rank = program.ranks.to_vector().front();
+  const uint32_t local_rank = (local_ranks_ & IndexSet({0, rank})).size();
+  const os::FileDescriptor null_device(::open(_PATH_DEVNULL, O_WRONLY | O_CLOEXEC));
+  os::ProcessOptions options{.arguments = program.spec.arguments,
+                             .working_directory = program.spec.working_directory,
+                             .parent_death_signal = SIGKILL};
+  options.descriptors = {{null_device.get(), STDOUT_FILENO}, {null_device.get(), STDERR_FILENO}};
+  variables_.append_rank_variables(program.spec, rank, local_rank, gpus_.get_own_devices(rank),
+                                   options.environment);
+  gpus_.append_rank_variables(rank, options.environment);
+  const auto shared_environment = make_shared_environment(program, {}, options.environment);
+  options.shared_environment = shared_environment;
+  try {
+    run_task_prologs(task_prolog_, options, slots, prolog_stop_source_.get_token());
+    find_rank_executable(options);
   } catch (const std::system_error& error) {
     return make_launch_error(error);
+  } catch (const std::runtime_error&) {
+    // A prolog has failed. It fails again at the start, where its stderr reaches the user.
+    return std::nullopt;
   }
   return std::nullopt;
 }
@@ -217,7 +260,10 @@ StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritan
 RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlots& slots) {
   try {
     if (!staged.task_prolog.empty()) {
+      const bool had_python_module =
+          OutputSettings::has_python_module(staged.options.shared_environment);
       run_task_prologs(staged.task_prolog, staged.options, slots, staged.prolog_stop_token);
+      if (had_python_module) OutputSettings::add_python_module(staged.options.environment);
       pmi::update_loader_variables(staged.options.environment, staged.inheritance.hook_entry);
       if (auto& environment = staged.options.environment; !staged.library_directory.empty()) {
         prepend_library_directory(staged.library_directory,
@@ -225,11 +271,8 @@ RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlo
                                   environment);
       }
     }
-    if (os::ProcessOptions& options = staged.options; options.executable.empty()) {
-      const std::string& name = options.arguments.front();
-      options.executable = os::select_executable(
-          name, os::list_executable_paths(name, options.environment, options.working_directory,
-                                          /*searches_working_directory=*/true));
+    if (staged.options.executable.empty()) {
+      staged.options.executable = find_rank_executable(staged.options);
     }
     os::Process process = slots.spawn_process(std::move(staged.options));
     staged.group_killer.set_group(process.get_pid());

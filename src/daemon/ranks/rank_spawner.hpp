@@ -48,7 +48,7 @@ class RankSpawner {
   void use_broadcast_files(const std::string& directory);
   // Checks the working directory and finds the executable of every program with a local rank, then
   // acquires the resources of RankSettings and OutputSettings.
-  std::optional<LaunchError> prepare_ranks();
+  std::optional<LaunchError> prepare_ranks(os::DescriptorSlots& slots);
   // Those of prepare_ranks.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
   // 0 unless the job has a framework and its rank 0 is local.
@@ -80,14 +80,19 @@ class RankSpawner {
     IndexSet ranks;
     wire::ProgramT spec;
     os::OriginRecorder origins;
-    std::string executable;         // empty if it is searched after the task prologs
-    std::string library_directory;  // as in StagedRank
+    std::string executable;          // empty if it is searched after the task prologs
+    bool needs_prolog_path = false;  // the job's own PATH lacks it
+    std::string library_directory;   // as in StagedRank
     // The variables that are equal for all ranks. Set by the first make_options.
     std::optional<std::vector<std::string>> shared_environment;
   };
 
   std::vector<std::string> list_executable_paths(const Program& program) const;
   std::optional<LaunchError> resolve_program(Program& program) const;
+  // For a program that only the PATH of a task prolog can provide: runs the prologs once more, as
+  // for its first local rank, and searches that PATH.
+  std::optional<LaunchError> check_prolog_path(const Program& program,
+                                               os::DescriptorSlots& slots) const;
   std::vector<Program> list_local_programs(const Job& job);
   Program& get_program(Rank rank);
   os::ProcessOptions make_options(Rank rank, uint32_t local_rank, RankInheritance& inheritance);
@@ -98,6 +103,7 @@ class RankSpawner {
   uint64_t changed_signals_ = 0;  // set by the first stage_rank
   int nice_increment_;
   std::chrono::nanoseconds timer_slack_;
+  IndexSet local_ranks_;
   IndexSet ranks_without_program_;
   RankSettings settings_;
   OutputSettings output_;

@@ -126,7 +126,12 @@ void stop_process_trees(std::vector<pid_t> root_pids, std::chrono::milliseconds 
     wait_until_stopped(pids, std::chrono::ceil<std::chrono::milliseconds>(
                                  deadline - std::chrono::steady_clock::now()));
     std::vector<pid_t> children;
-    for (const pid_t pid : pids) append_children(pid, children);
+    for (const pid_t pid : pids) {
+      // script(1) stops itself when it reads a SIGCHLD with CLD_STOPPED, however old that is. The
+      // kernel discards that signal while this one, with SI_USER, is pending.
+      if (may_read_from_signalfd(pid, SIGCHLD)) ::kill(pid, SIGCHLD);
+      append_children(pid, children);
+    }
     pids = std::move(children);
   }
 }

@@ -125,20 +125,27 @@ bool is_in_signal_mask(pid_t pid, std::string_view label, int signal_number) {
   return ((mask >> (signal_number - 1)) & 1U) != 0;
 }
 
-// Another thread or a signalfd could consume a blocked signal.
-bool is_signal_deferred(pid_t pid, int signal_number) {
-  const auto is_signalfd = [=](const OpenFile& file) {
+bool has_signalfd(pid_t pid) {
+  return std::ranges::any_of(list_open_files(pid), [=](const OpenFile& file) {
     return read_proc_file(fmt::format("/proc/{}/fdinfo/{}", pid, file.descriptor))
                .find("\nsigmask:") != std::string::npos;
-  };
+  });
+}
+
+// Another thread or a signalfd could consume a blocked signal.
+bool is_signal_deferred(pid_t pid, int signal_number) {
   return is_in_signal_mask(pid, "\nSigBlk:", signal_number) &&
          is_in_signal_mask(pid, "\nSigBlk:", SIGCHLD) &&
          read_proc_file(fmt::format("/proc/{}/status", pid)).find("\nThreads:\t1\n") !=
              std::string::npos &&
-         !has_unreadable_files(pid) && std::ranges::none_of(list_open_files(pid), is_signalfd);
+         !has_unreadable_files(pid) && !has_signalfd(pid);
 }
 
 }  // namespace
+
+bool may_read_from_signalfd(pid_t pid, int signal_number) {
+  return is_in_signal_mask(pid, "\nSigBlk:", signal_number) && has_signalfd(pid);
+}
 
 std::string read_process_name(pid_t pid) {
   const std::string line = read_proc_file(fmt::format("/proc/{}/comm", pid));

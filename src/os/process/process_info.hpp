@@ -41,6 +41,8 @@ std::optional<std::string> read_process_variable(pid_t pid, std::string_view nam
 bool has_signal_handler(pid_t pid, int signal_number);
 // Whether the main thread blocks the signal, as for signalfd or sigwait, or is in sigwait.
 bool may_await_signal(pid_t pid, int signal_number);
+// Whether the main thread blocks the signal, and the process has a signalfd.
+bool may_read_from_signalfd(pid_t pid, int signal_number);
 // Whether the process handles, ignores or awaits the signal. One that also blocks SIGCHLD, as a
 // shell does around fork, only defers it, if it has one thread and no signalfd.
 bool may_survive_signal(pid_t pid, int signal_number);

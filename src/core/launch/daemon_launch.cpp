@@ -129,11 +129,13 @@ void DaemonLaunch::check_stalled_spawns() {
     return;
   }
   get_ports().spawner.cancel_spawns();
-  return_slots(get_spawn_queue().abandon_slots(get_slots()));
+  const IndexSet started_slots = get_spawn_queue().get_slots_awaiting_callback();
+  return_slots(get_spawn_queue().abandon_slots(get_slots()), started_slots);
 }
 
-void DaemonLaunch::return_slots(const IndexSet& slots) {
+void DaemonLaunch::return_slots(const IndexSet& slots, const IndexSet& abandoned_slots) {
   wire::LaunchProgressT progress;
+  progress.abandoned_slots = abandoned_slots.to_wire();
   progress.returned_slots = slots.to_wire();
   on_progress(std::move(progress));
 }
@@ -142,6 +144,7 @@ void DaemonLaunch::on_progress(wire::LaunchProgressT progress) {
   std::ranges::move(progress.callbacks, std::back_inserter(unreported_.callbacks));
   std::ranges::move(progress.failures, std::back_inserter(unreported_.failures));
   std::ranges::copy(progress.returned_slots, std::back_inserter(unreported_.returned_slots));
+  std::ranges::copy(progress.abandoned_slots, std::back_inserter(unreported_.abandoned_slots));
   const bool has_completed = state_ == State::kSpawning && is_subtree_complete();
   if (has_completed) state_ = State::kComplete;
   const bool has_confirmed =

@@ -32,7 +32,7 @@ class DaemonLaunch final : public SpawnTree {
 
   bool has_remote_spawns() const;
   void check_stalled_spawns();
-  void return_slots(const IndexSet& slots);
+  void return_slots(const IndexSet& slots, const IndexSet& abandoned_slots = {});
   void send_callback();
   void handle_callback_reply(const Frame& frame);
   void handle_commit(const Frame& frame);

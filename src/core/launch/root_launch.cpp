@@ -141,6 +141,8 @@ void RootLaunch::fail_when_spawns_end() {
 void RootLaunch::respawn_slots(const wire::LaunchProgressT& progress) {
   const auto slots = IndexSet::from_wire(progress.returned_slots);
   for (const SlotIndex slot : slots.to_vector()) entries_.erase(slot);
+  const IndexSet abandoned_slots = IndexSet::from_wire(progress.abandoned_slots) & slots;
+  for (const IndexRange range : abandoned_slots.get_ranges()) mark_slots_repeated(range);
   for (const IndexRange range : slots.get_ranges()) {
     if (progress.failures.empty()) {
       get_spawn_queue().add_direct_slots(IndexSet(range));

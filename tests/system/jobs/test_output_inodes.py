@@ -140,5 +140,7 @@ def test_queued_job_fails_if_its_output_directory_is_gone(banyan, tmp_path):
         job = tree.start_command("run", "--after", job_id, "--output", "run/log", "echo", "later")
         wait_until(lambda: len(tree.list_jobs()) == 2, "the dependent job is queued")
         (tmp_path / "gate").touch()
-        job.wait_for_exit().assert_failure(125, "cannot create the output file")
+        result = job.wait_for_exit()
+    assert result.exit_status == 125
+    assert "cannot create the output file" in result.stderr
     assert (tmp_path / "archive/log").read_text() == "earlier\n"

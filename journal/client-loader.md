@@ -89,4 +89,4 @@ A prefix with a space, a colon or a dollar sign uses that path too, because `LD_
 
 ## What remains
 
-A libpmix in a namespace of `dlmopen` does not see the hook. A static or Go wrapper that replaces `LD_PRELOAD` loses it, and so does a Go wrapper whose caller has replaced it. Of two libpmix in one process only the first gets the client.
+A libpmix in a namespace of `dlmopen` does not see the hook. A static or Go wrapper that replaces `LD_PRELOAD` loses it, and so does a Go wrapper whose caller has replaced it; [the daemon detects that](bugs/static-wrapper-drops-pmix-client.md). Of two libpmix in one process only the first gets the client.

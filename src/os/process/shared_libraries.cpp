@@ -1,5 +1,8 @@
 #include "os/process/shared_libraries.hpp"
 
+#include <elf.h>
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -74,6 +77,39 @@ SharedLibraries find_shared_libraries(const std::string& executable,
   }
   add_aliases(last_paths, libraries);
   return libraries;
+}
+
+std::set<std::string> list_mapped_code_files(pid_t pid) {
+  std::istringstream lines(read_proc_file("/proc/" + std::to_string(pid) + "/maps"));
+  std::set<std::string> paths;
+  for (std::string line; std::getline(lines, line);) {
+    const size_t path_offset = line.find('/');
+    if (path_offset != std::string::npos && line.find(" r-xp ") < path_offset) {
+      paths.insert(line.substr(path_offset));
+    }
+  }
+  return paths;
+}
+
+std::string read_symbol_names(const std::string& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) != 0) return {};
+  const auto read_bytes = [&file](void* destination, size_t size, uint64_t offset) {
+    return ::pread(file.get(), destination, size, static_cast<off_t>(offset)) ==
+           static_cast<ssize_t>(size);
+  };
+  Elf64_Ehdr header{};
+  if (!read_bytes(&header, sizeof(header), 0) || header.e_shentsize != sizeof(Elf64_Shdr)) {
+    return {};
+  }
+  std::vector<Elf64_Shdr> sections(header.e_shnum);
+  if (!read_bytes(sections.data(), sections.size() * sizeof(Elf64_Shdr), header.e_shoff)) return {};
+  const auto symbols = std::ranges::find(sections, SHT_DYNSYM, &Elf64_Shdr::sh_type);
+  if (symbols == sections.end() || symbols->sh_link >= sections.size()) return {};
+  const Elf64_Shdr& table = sections[symbols->sh_link];
+  std::string names(std::min<uint64_t>(table.sh_size, status.st_size), '\0');
+  return read_bytes(names.data(), names.size(), table.sh_offset) ? names : "";
 }
 
 }  // namespace banyan::os

@@ -1,7 +1,10 @@
-// What the dynamic loader would load for an executable, according to ldd.
+// What the dynamic loader would load for an executable, according to ldd, and what it has loaded.
 #pragma once
 
+#include <sys/types.h>
+
 #include <map>
+#include <set>
 #include <string>
 
 namespace banyan::os {
@@ -18,6 +21,13 @@ struct SharedLibraries {
 SharedLibraries find_shared_libraries(const std::string& executable,
                                       const std::string& working_directory,
                                       const std::string& library_path);
+
+// The executable and the libraries of a running process.
+std::set<std::string> list_mapped_code_files(pid_t pid);
+
+// The names of the symbols that a 64-bit ELF file imports and exports, separated by NULs. Empty if
+// they cannot be read.
+std::string read_symbol_names(const std::string& path);
 
 inline bool is_path_linked(const std::string& library_name) {
   return library_name.find('/') != std::string::npos;

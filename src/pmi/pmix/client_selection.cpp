@@ -2,11 +2,17 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
 
 #include "os/io/installed_files.hpp"
 #include "os/process/environment.hpp"
+#include "os/process/process_info.hpp"
+#include "os/process/shared_libraries.hpp"
 #include "pmi/pmix/client_files.hpp"
 
 namespace banyan::pmi {
@@ -35,6 +41,33 @@ void replace_entries(std::vector<std::string>& environment, std::string_view nam
   }
 }
 
+// False in a container and behind a set-group-ID program, where no wrapper can keep the entry.
+bool has_own_files_and_group(pid_t pid) {
+  const auto is_shared = [pid](const char* name) {
+    struct stat own {};
+    struct stat other {};
+    return ::stat(fmt::format("/proc/self/{}", name).c_str(), &own) == 0 &&
+           ::stat(fmt::format("/proc/{}/{}", pid, name).c_str(), &other) == 0 &&
+           own.st_dev == other.st_dev && own.st_ino == other.st_ino;
+  };
+  struct stat process {};
+  return is_shared("ns/mnt") && is_shared("root") &&
+         ::stat(fmt::format("/proc/{}", pid).c_str(), &process) == 0 &&
+         process.st_gid == ::getegid();
+}
+
+bool has_name_prefix(std::string_view path, std::string_view prefix) {
+  return path.substr(path.rfind('/') + 1).starts_with(prefix);
+}
+
+bool is_foreign_pmix_caller(const std::string& path) {
+  constexpr std::array kKnownPrefixes{"libpmix",    "pmix_mca_",      "libopen-", "libmpi.",
+                                      "liboshmem.", "libmca_common_", "mca_"};
+  return std::ranges::none_of(kKnownPrefixes,
+                              [&](const char* prefix) { return has_name_prefix(path, prefix); }) &&
+         os::read_symbol_names(path).find("PMIx_") != std::string::npos;
+}
+
 }  // namespace
 
 std::string find_hook_entry() {
@@ -54,6 +87,20 @@ void update_loader_variables(std::vector<std::string>& environment, std::string_
   replace_entries(environment, "LD_PRELOAD", ": ", kHookEntrySuffix, hook_entry);
   replace_entries(environment, "LD_AUDIT", ":", kAuditEntrySuffix, "");
   if (hook_entry.empty()) os::remove_variable(environment, kClientSocketVariable);
+}
+
+bool needs_lost_hook(pid_t pid) {
+  if (os::read_process_variable(pid, kClientSocketVariable).value_or("").empty() ||
+      !has_own_files_and_group(pid)) {
+    return false;
+  }
+  const std::set<std::string> paths = os::list_mapped_code_files(pid);
+  const auto has_library = [&paths](std::string_view prefix) {
+    return std::ranges::any_of(
+        paths, [prefix](const auto& path) { return has_name_prefix(path, prefix); });
+  };
+  if (has_library("pmix-hook.so") || !has_library("libpmix")) return false;
+  return !has_library("libopen-pal") || std::ranges::any_of(paths, is_foreign_pmix_caller);
 }
 
 }  // namespace banyan::pmi

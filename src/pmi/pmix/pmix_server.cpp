@@ -175,6 +175,14 @@ void PmixServer::add_message_handlers() {
     connected_ranks_.insert(message.rank);
     const auto pid =
         os::find_socket_owner(context_.list_rank_processes(message.rank), message.socket_inode);
+    if (clients_ && message.has_tested_release && pid && needs_lost_hook(*pid)) {
+      context_.abort_job(
+          kLaunchFailureStatus,
+          fmt::format("a wrapper of rank {} has removed banyan's entry from LD_PRELOAD, and "
+                      "libpmix's own client can return stale values; append to that variable, or "
+                      "give --pmix-client system",
+                      message.rank));
+    }
     if (!service_.initialize_rank(message.rank, pid)) nested_sockets_.insert(message.socket_inode);
   });
   dispatcher_.add_handler<RankFinalizedT>([this](const auto& message) {

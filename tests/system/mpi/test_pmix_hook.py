@@ -8,9 +8,10 @@ from pathlib import Path
 
 import pytest
 from harness import BANYAN, BUILD_DIRECTORY
-from harness.mpi import compile_source
+from harness.mpi import ALL_COMPILERS, compile_program, compile_source, describe_ranks
 
 pytestmark = pytest.mark.release_only
+LOST_HOOK_MESSAGE = "a wrapper of rank 0 has removed banyan's entry from LD_PRELOAD"
 SHARED = ("-shared", "-fPIC")
 # libpmix's own client starts a thread, and banyan's does not.
 PMIX_SOURCE = """
@@ -135,6 +136,39 @@ def test_renamed_libpmix_in_a_run_path_gets_the_client(mpi, tmp_path, libpmix):
 )
 def test_program_behind_a_wrapper_gets_the_client(mpi, pmix_program, wrapper):
     assert_own_client(mpi, *wrapper, pmix_program)
+
+
+@pytest.fixture(scope="module")
+def static_wrapper(tmp_path_factory):
+    source = """
+        #include <stdlib.h>
+        #include <unistd.h>
+        int main(int argc, char** argv) {
+          unsetenv("LD_PRELOAD");
+          return execv(argv[1], argv + 1);
+        }
+    """
+    return compile_source(source, tmp_path_factory.mktemp("static") / "wrapper", "-static")
+
+
+def test_program_that_lost_the_hook_needs_the_option(mpi, static_wrapper, pmix_program):
+    mpi.run_job("-n", 1, static_wrapper, pmix_program).assert_failure(125, LOST_HOOK_MESSAGE)
+    mpi.pmix_client = "system"
+    assert mpi.run_job("-n", 1, static_wrapper, pmix_program).assert_success().stdout == "system\n"
+
+
+@pytest.mark.parametrize("library", ["openmpi", "openmpi4", "openmpi5"])
+def test_open_mpi_runs_without_the_hook(mpi, tmp_path, static_wrapper, library):
+    program = compile_program(ALL_COMPILERS[library], "scenarios.c", tmp_path)
+    result = mpi.run_job("-n", 2, static_wrapper, program, "describe")
+    assert result.assert_success().get_sorted_lines() == describe_ranks([[0, 1]])
+
+
+def test_open_mpi_beside_another_pmix_caller_needs_the_hook(mpi, tmp_path, static_wrapper, libpmix):
+    program = compile_program(ALL_COMPILERS["openmpi"], "scenarios.c", tmp_path)
+    library = compile_source(PMIX_SOURCE, tmp_path / "caller.so", *SHARED, libpmix)
+    command = (static_wrapper, "/usr/bin/env", f"LD_PRELOAD={library}", program, "describe")
+    mpi.run_job("-n", 1, *command).assert_failure(125, LOST_HOOK_MESSAGE)
 
 
 def test_program_after_a_task_prolog_gets_the_client(mpi, tmp_path, pmix_program):

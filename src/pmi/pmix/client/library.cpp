@@ -24,12 +24,6 @@ Library& get_library() {
   return *library;
 }
 
-// The structures and constants of these releases are equal, and the tests cover each.
-bool is_tested_release(const Release& release) {
-  constexpr std::array<std::array<int, 2>, 3> kSeries{{{4, 2}, {5, 0}, {6, 1}}};
-  return std::ranges::count(kSeries, std::array{release[0], release[1]}) != 0;
-}
-
 // Returns nullptr if libpmix's client must serve the process.
 std::shared_ptr<Session> open_session() {
   Library& library = get_library();

@@ -2,6 +2,7 @@
 
 #include <pmix.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <cstring>
@@ -25,6 +26,13 @@ inline Release parse_release(const char* text) {
 }
 
 inline Release get_library_release() { return parse_release(PMIx_Get_version()); }
+
+// Whether banyan's own client supports it. The structures and constants of these releases are
+// equal, and the tests cover each.
+inline bool is_tested_release(const Release& release) {
+  constexpr std::array<std::array<int, 2>, 3> kSeries{{{4, 2}, {5, 0}, {6, 1}}};
+  return std::ranges::count(kSeries, std::array{release[0], release[1]}) != 0;
+}
 
 inline std::string format_release(const Release& release) {
   return std::to_string(release[0]) + '.' + std::to_string(release[1]) + '.' +

@@ -19,6 +19,7 @@
 #include "os/io/system_error.hpp"
 #include "os/io/tcp_peer.hpp"
 #include "os/process/user_id.hpp"
+#include "pmi/pmix/common/release.hpp"
 #include "pmi/pmix/helper/library.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
@@ -38,8 +39,8 @@ constexpr size_t kMaxReceiveSize = size_t{256} << 10;
 
 struct ConnectionTable {
   std::mutex mutex;
-  std::map<int, std::shared_ptr<ClientConnection>> connections;  // by descriptor
-  std::map<uint32_t, ino_t> client_socket_inodes;                // by rank
+  std::map<int, std::shared_ptr<ClientConnection>> connections;    // by descriptor
+  std::map<uint32_t, wire::pmi::RankInitializedT> latest_clients;  // by rank
 };
 
 // Other libraries may call read before this executable's initializers run.
@@ -227,15 +228,20 @@ void add_client_connection(int socket, ClientHandshake handshake,
   const auto peer = os::find_tcp_peer(socket);
   ConnectionTable& table = get_table();
   const std::lock_guard lock(table.mutex);
-  table.client_socket_inodes[handshake.rank] = peer ? peer->inode_number : 0;
+  const ino_t socket_inode = peer ? peer->inode_number : 0;
+  table.latest_clients[handshake.rank] = {
+      .rank = handshake.rank,
+      .socket_inode = socket_inode,
+      .has_tested_release = is_tested_release(handshake.release)};
   table.connections[socket] = std::make_shared<ClientConnection>(socket, handshake, handler);
-  table.connections[socket]->client_socket_inode = table.client_socket_inodes[handshake.rank];
+  table.connections[socket]->client_socket_inode = socket_inode;
 }
 
-ino_t find_client_socket_inode(uint32_t rank) {
+wire::pmi::RankInitializedT describe_client(uint32_t rank) {
   ConnectionTable& table = get_table();
   const std::lock_guard lock(table.mutex);
-  return table.client_socket_inodes[rank];
+  return table.latest_clients.try_emplace(rank, wire::pmi::RankInitializedT{.rank = rank})
+      .first->second;
 }
 
 void wait_until_clients_are_read() {

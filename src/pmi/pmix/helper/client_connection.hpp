@@ -17,6 +17,7 @@
 
 #include "pmi/pmix/common/service_client.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
+#include "wire/pmi_generated.h"
 
 namespace banyan::pmi {
 
@@ -74,8 +75,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 // Any thread may call these three. `socket` belongs to the library, and its handshake is unread.
 void add_client_connection(int socket, ClientHandshake handshake,
                            ClientConnection::RequestHandler handler);
-// The inode number of the client's end of the latest connection of `rank`, or 0.
-ino_t find_client_socket_inode(uint32_t rank);
+// Describes the latest connection of `rank`.
+wire::pmi::RankInitializedT describe_client(uint32_t rank);
 // Blocks until the library has read what its clients have written so far.
 void wait_until_clients_are_read();
 

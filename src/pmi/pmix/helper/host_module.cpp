@@ -11,8 +11,7 @@ namespace {
 
 pmix_status_t handle_connection(const pmix_proc_t* process, void* /*server_object*/,
                                 pmix_op_cbfunc_t /*callback*/, void* /*argument*/) {
-  get_server().channel.send_frame(make_frame(wire::pmi::RankInitializedT{
-      .rank = process->rank, .socket_inode = find_client_socket_inode(process->rank)}));
+  get_server().channel.send_frame(make_frame(describe_client(process->rank)));
   return PMIX_OPERATION_SUCCEEDED;
 }
 

@@ -2,13 +2,10 @@
 
 #include <endian.h>
 #include <fmt/format.h>
-#include <ifaddrs.h>
-#include <net/if.h>
 
 #include <algorithm>
 #include <bit>
 #include <charconv>
-#include <system_error>
 
 namespace banyan::net {
 namespace {
@@ -64,26 +61,6 @@ void erase_unless_all(std::vector<Address>& addresses, bool (Address::*predicate
   if (!std::ranges::all_of(addresses, predicate)) std::erase_if(addresses, std::mem_fn(predicate));
 }
 
-std::optional<Address> get_routable_address(const sockaddr* address) {
-  if (address != nullptr && address->sa_family == AF_INET) {
-    return asio::ip::address_v4(
-        ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr));
-  }
-  if (address == nullptr || address->sa_family != AF_INET6) return std::nullopt;
-  asio::ip::address_v6 result(
-      std::bit_cast<Ipv6Bytes>(reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr));
-  if (result.is_link_local()) return std::nullopt;
-  return result;
-}
-
-int get_prefix_length(const sockaddr* netmask) {
-  const auto mask = get_routable_address(netmask);
-  if (!mask) return 128;
-  if (mask->is_v4()) return 96 + std::popcount(mask->to_v4().to_uint());
-  const wire::IpAddress words = encode_address(*mask);
-  return std::popcount(words.high()) + std::popcount(words.low());
-}
-
 bool is_on_subnet(const Address& address, const InterfaceAddress& interface) {
   return get_common_prefix_length(address, interface.address) >= interface.prefix_length;
 }
@@ -100,24 +77,6 @@ Endpoint make_endpoint(const std::vector<Address>& addresses, uint16_t port) {
 std::vector<Address> get_addresses(const Endpoint& endpoint) {
   std::vector<Address> addresses;
   std::ranges::transform(endpoint.addresses, std::back_inserter(addresses), decode_address);
-  return addresses;
-}
-
-std::vector<InterfaceAddress> list_interface_addresses() {
-  ifaddrs* list = nullptr;
-  if (getifaddrs(&list) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot list the network interfaces");
-  }
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(list, freeifaddrs);
-  std::vector<InterfaceAddress> addresses;
-  for (const int flags : {IFF_UP | IFF_RUNNING, int{IFF_UP}}) {
-    for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-      if (std::cmp_not_equal(entry->ifa_flags & (IFF_UP | IFF_RUNNING), flags)) continue;
-      if (const auto address = get_routable_address(entry->ifa_addr)) {
-        addresses.push_back({entry->ifa_name, *address, get_prefix_length(entry->ifa_netmask)});
-      }
-    }
-  }
   return addresses;
 }
 

@@ -23,6 +23,10 @@ struct InterfaceAddress {
 };
 
 // The addresses of the interfaces that are up, those with a carrier first. No IPv6 link-local ones.
+//
+// Unlike getifaddrs, it does not need the kernel's RTNL mutex, from Linux 6.9 on. That mutex is
+// shared by all network namespaces, and the removal of a container can hold it for a second, which
+// would delay each command and each new root.
 std::vector<InterfaceAddress> list_interface_addresses();
 
 // Returns the addresses to advertise, IPv4 first. With an empty `filter` these are all but

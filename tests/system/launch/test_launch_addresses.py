@@ -1,11 +1,12 @@
 """Addresses, port ranges and host names."""
 
 import contextlib
+import json
 import socket
 
 import psutil
 import pytest
-from harness import BANYAN_BENCH, wait_until
+from harness import BANYAN_BENCH, ResidentTree, wait_until
 
 WAIT_FOR_FILE = ["sh", "-c", 'echo started; until [ -e "$0" ]; do sleep 0.05; done']
 
@@ -135,3 +136,47 @@ def test_host_name_is_never_an_ssh_option(banyan, mock_ssh):
     result = banyan.run_job(*mock_ssh.get_options("a,-oProxyCommand=x"), "true")
     result.assert_failure(2, "-oProxyCommand=x")
     assert mock_ssh.get_contacted_hosts() == []
+
+
+@pytest.mark.parametrize(
+    ("interface", "expected_addresses"),
+    [
+        ("198.51.100.0/24", ["198.51.100.2", "198.51.100.3", "198.51.100.4", "198.51.100.1"]),
+        ("eth0", ["198.51.100.2", "198.51.100.4"]),
+        ("eth0:alias", ["198.51.100.3"]),
+        ("eth1", ["fd00::2"]),
+    ],
+)
+def test_root_advertises_the_addresses_of_active_interfaces(
+    banyan, network, tmp_path, interface, expected_addresses
+):
+    network.launch_host.run_script("""
+        ip link add no_carrier type veth peer name disabled; ip link set no_carrier up
+        ip address add 198.51.100.1/32 dev no_carrier; ip address add 198.51.100.9/32 dev disabled
+        ip link add eth0 type veth peer name eth1; ip link set eth0 up; ip link set eth1 up
+        ip address add 198.51.100.2/32 dev eth0
+        ip address add 198.51.100.3/32 dev eth0 label eth0:alias
+        ip address add 198.51.100.4 peer 198.51.100.8 dev eth0
+        ip address add fd00::2/64 dev eth1 nodad; ip address add fe80::2/64 dev eth1 nodad
+        for name in eth0 eth1; do
+            until ip link show $name | grep -q 'state UP'; do sleep 0.01; done
+        done""")
+    options = ("--local-nodes", 2, "--interface", interface)
+    with ResidentTree(banyan, tmp_path, *options, prefix=network.launch_host.prefix) as tree:
+        assert json.loads(tree.path.read_text())["root"]["addresses"] == expected_addresses
+
+
+@pytest.mark.release_only
+def test_failover_sends_no_request_that_needs_the_rtnl_mutex(banyan, tmp_path):
+    """Holding that mutex would stall the whole machine, so the test checks the requests."""
+    trace_path = tmp_path / "trace"
+    tracer = ("strace", "-DDD", "--follow-forks", "--seccomp-bpf", "--trace=sendto")
+    prefix = (*tracer, "--output-append-mode", "--output", trace_path)
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 3, prefix=prefix) as tree:
+        old_root = tree.find_root()
+        old_root.kill()
+        new_root = tree.find_root()
+    requests = [line for line in trace_path.read_text().splitlines() if "nlmsg_type=RTM_" in line]
+    assert {old_root.pid, new_root.pid} < {int(line.split()[0]) for line in requests}
+    for request in requests:
+        assert "nlmsg_type=RTM_GETADDR" in request and "ifa_family=AF_INET" in request

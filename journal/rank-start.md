@@ -151,3 +151,36 @@ CPU time per daemon in a stand-alone program, best of five, with 8 and 16 nodes 
 The loop remains where machines' nodes interleave, since holders then move, and in the repair after a death. The store's
 directories reserve 16 bytes per rank, but are sparse: a fetched rank touches at most one page. Only the stale bits are written
 for every rank, 125 KiB at 16,000 x 64. Both figures are computed; that job was not run.
+
+## The preloaded hook against the audit module
+
+The question was whether [the hook](client-loader.md) has made a start slower than in release 0.4.0. It has not. CPU time on a loaded machine:
+
+| One process, median of 2,000 interleaved starts, us | `true` | `true`, later | `banyan-bench`, up to its usage message |
+|---|---|---|---|
+| Neither | 610 | 778 | 655 |
+| The audit module of 0.4.0 | 682 | 875 | 717 |
+| The hook, with `$PLATFORM` | 667 | 856 | 689 |
+| The hook, with `native-64` | 644 | 827 | 687 |
+| An empty library | 634 | | 680 |
+
+`$PLATFORM` makes the loader read `/proc/self/exe`. So the daemon now expands it for a 64-bit program that names glibc's loader, which saves 23 to 29 us. `banyan-bench` reads that link
+anyway, for `$ORIGIN`. The hook is then within 10 us of an empty library. In Open MPI 4.1.4 the hook and the client's installation have 0.3% of the samples, as the audit module had.
+
+| Whole job on three CPUs, 11 alternating runs, ms | 0.4.0 | With that change |
+|---|---|---|
+| `true`, 64 x 16 | 2,199 (2,154 to 2,281) | 2,166 (2,089 to 2,269) |
+| `sparse`, 64 x 16 | 3,503 (2,411 to 3,808) | 3,545 (2,240 to 4,061) |
+| `MPI_Init`, 8 x 16 | 3,458 (2,887 to 3,591) | 3,551 (3,065 to 3,637) |
+
+A profile of a cold 16 x 64 of `sparse` found nothing else to remove. Percent of all its samples:
+
+| Cost | Share | Why it stays |
+|---|---|---|
+| `clone` and `execve` | 15 | A rank is a process |
+| The rank's page faults | 11 | As above |
+| The loader's `CPUID` | 9 | A virtual machine traps each |
+| The rank's `mmap`, `mprotect` and `openat` | 9 | Mostly libc's segments |
+| The daemon's `close`, `epoll_ctl`, `socketpair`, `pipe2`, `dup3` and `fcntl` | 6 | Some 50 calls per rank, none above 2.3%. Each serves a protocol |
+
+Not built: leaving the hook out for a program that imports neither `dlopen` nor an `exec` function. It would save 32 us, but any of the program's libraries can call those.

@@ -14,6 +14,7 @@
 #include "os/io/io.hpp"
 #include "os/io/random.hpp"
 #include "os/process/environment.hpp"
+#include "os/process/shared_libraries.hpp"
 #include "os/scheduling/scheduling.hpp"
 #include "pmi/pmix/client_selection.hpp"
 
@@ -199,6 +200,8 @@ std::optional<LaunchError> RankSpawner::resolve_program(Program& program) const 
   try {
     std::string executable =
         os::select_executable(program.spec.arguments.front(), list_executable_paths(program));
+    program.is_native = task_prolog_.empty() &&
+                        os::uses_glibc_loader(std::filesystem::path(directory) / executable);
     if (!is_searched_after_prologs) program.executable = std::move(executable);
   } catch (const std::system_error& error) {
     if (!is_searched_after_prologs) return make_launch_error(error);
@@ -301,7 +304,9 @@ std::vector<std::string> RankSpawner::make_shared_environment(
   append_missing_variables(all, OutputSettings::get_default_variables());
   OutputSettings::add_python_variables(all);
   all.erase(all.begin(), all.begin() + rank_variable_count);
-  pmi::update_loader_variables(all, inheritance.hook_entry);
+  const std::string hook_entry(inheritance.hook_entry);
+  pmi::update_loader_variables(all,
+                               program.is_native ? pmi::make_native_entry(hook_entry) : hook_entry);
   return all;
 }
 

@@ -82,6 +82,7 @@ class RankSpawner {
     os::OriginRecorder origins;
     std::string executable;          // empty if it is searched after the task prologs
     bool needs_prolog_path = false;  // the job's own PATH lacks it
+    bool is_native = false;          // os::uses_glibc_loader holds, and no prolog runs first
     std::string library_directory;   // as in StagedRank
     // The variables that are equal for all ranks. Set by the first make_options.
     std::optional<std::vector<std::string>> shared_environment;

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <sstream>
 
@@ -110,6 +111,19 @@ std::string read_symbol_names(const std::string& path) {
   const Elf64_Shdr& table = sections[symbols->sh_link];
   std::string names(std::min<uint64_t>(table.sh_size, status.st_size), '\0');
   return read_bytes(names.data(), names.size(), table.sh_offset) ? names : "";
+}
+
+bool uses_glibc_loader(const std::string& path) {
+  // Linkers put the loader's path directly after the program headers.
+  struct {
+    Elf64_Ehdr header;
+    std::array<char, 2048> rest;
+  } start{};
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (::read(file.get(), &start, sizeof(start)) != sizeof(start)) return false;
+  const std::string_view text(reinterpret_cast<const char*>(&start), sizeof(start));
+  return text.starts_with(ELFMAG) && start.header.e_ident[EI_CLASS] == ELFCLASS64 &&
+         text.find("/ld-linux-") != std::string_view::npos;
 }
 
 }  // namespace banyan::os

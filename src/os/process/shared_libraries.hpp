@@ -29,6 +29,9 @@ std::set<std::string> list_mapped_code_files(pid_t pid);
 // they cannot be read.
 std::string read_symbol_names(const std::string& path);
 
+// Whether `path` is a 64-bit program that names glibc's loader.
+bool uses_glibc_loader(const std::string& path);
+
 inline bool is_path_linked(const std::string& library_name) {
   return library_name.find('/') != std::string::npos;
 }

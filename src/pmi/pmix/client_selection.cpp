@@ -82,6 +82,12 @@ std::string find_hook_entry() {
   return directory + kHookEntrySuffix;
 }
 
+std::string make_native_entry(std::string_view hook_entry) {
+  if (hook_entry.empty()) return {};
+  hook_entry.remove_suffix(std::string_view(kHookEntrySuffix).size());
+  return std::string(hook_entry) + kVisibleEntrySuffix;
+}
+
 void update_loader_variables(std::vector<std::string>& environment, std::string_view hook_entry) {
   replace_entries(environment, "LD_PRELOAD", ": ", kVisibleEntrySuffix, "");
   replace_entries(environment, "LD_PRELOAD", ": ", kHookEntrySuffix, hook_entry);

@@ -13,6 +13,10 @@ namespace banyan::pmi {
 // Throws std::system_error.
 std::string find_hook_entry();
 
+// hook_entry without $PLATFORM, for which the loader reads /proc/self/exe. Only a program for which
+// os::uses_glibc_loader holds may get it.
+std::string make_native_entry(std::string_view hook_entry);
+
 // Gives the loader of a rank with `environment` hook_entry, which may be empty, and nothing of
 // another launch.
 void update_loader_variables(std::vector<std::string>& environment, std::string_view hook_entry);

@@ -1,18 +1,18 @@
 """Completes the short writes of an unbuffered sys.stdout and sys.stderr.
 
 banyan sets PYTHONUNBUFFERED for its ranks. Each text stream then writes to a raw file and ignores
-its result, so a signal during a blocked write would drop the rest of the text. Every interpreter of
-a rank imports this module through PYTHONPATH, so it keeps to the syntax of Python 2.
+its result, so a signal during a blocked write would drop the rest of the text. The preloaded hook
+runs this code, and an interpreter without the hook imports it through PYTHONPATH. That may be any
+release, so it keeps to the syntax of Python 2.
 """
 
 import io
-import os
 import sys
 
 
 def complete_short_writes(stream):  # type: (object) -> None
     raw_file = getattr(stream, "buffer", None)
-    if not isinstance(raw_file, io.FileIO):
+    if not isinstance(raw_file, io.FileIO) or "write" in vars(raw_file):
         return
     write_part = raw_file.write
     make_view = memoryview  # the builtins can be gone when the interpreter exits
@@ -33,7 +33,7 @@ def complete_short_writes(stream):  # type: (object) -> None
 
 def import_hidden_module():  # type: () -> None
     """Imports the module of the same name that this one hides, if there is one."""
-    directory = os.path.dirname(__file__)
+    directory = __file__.rpartition("/")[0]
     sys.path[:] = [entry for entry in sys.path if entry != directory]
     own_module = sys.modules.pop(__name__)
     try:
@@ -47,4 +47,5 @@ def import_hidden_module():  # type: () -> None
 
 complete_short_writes(sys.stdout)
 complete_short_writes(sys.stderr)
-import_hidden_module()
+if __name__ == "sitecustomize":
+    import_hidden_module()

@@ -12,4 +12,4 @@
 
 **Test.** The reproducer, and `test_python_output.py`.
 
-**Cost.** A `print` to `/dev/null` takes 1.9 µs of CPU time in place of 1.3 (three runs each). `PYTHONPATH` has one more directory. A script that overwrites the variable, and `python -S`, still have Python's fault, as does a user's own `PYTHONUNBUFFERED`.
+**Cost.** A `print` to `/dev/null` takes 1.9 µs of CPU time in place of 1.3 (three runs each). `PYTHONPATH` has one more directory. A script that overwrote the variable [brought the fault back](python-path-restores-truncated-output.md).

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank whose wrapper sets PYTHONPATH keeps banyan's PYTHONUNBUFFERED without its sitecustomize. A signal
 # during a blocked print then drops the rest of the text, with status 0. CONTROL=1 sets another variable.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/common.sh"
 unset PYTHONUNBUFFERED
 [ "$CONTROL" = 1 ] && name=OTHER_PATH || name=PYTHONPATH

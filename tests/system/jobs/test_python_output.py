@@ -23,6 +23,22 @@ def test_signal_does_not_truncate_a_write(banyan, stream):
     assert len(getattr(result, stream)) == 20_000_000
 
 
+@pytest.mark.parametrize(
+    ("option", "wrapper", "python_option"),
+    [
+        ("--pmix-client=auto", "PYTHONPATH=/modules", "-B"),
+        ("--pmix-client=auto", "NAME=value", "-S"),
+        ("--pmix-client=auto", "--unset=PYTHONUNBUFFERED", "-Iu"),
+        ("--pmix-client=system", "NAME=value", "-B"),
+    ],
+)
+def test_hook_or_path_completes_a_write(banyan, option, wrapper, python_option):
+    script = INTERRUPTED_WRITE.format(stream="stdout")
+    command = ["env", wrapper, sys.executable, python_option, "-c", script]
+    result = banyan.run_job("-n", 1, option, *command, prefix=PREFIX).assert_success()
+    assert len(result.stdout) == 20_000_000
+
+
 def test_users_path_and_sitecustomize_still_apply(banyan, tmp_path):
     (tmp_path / "sitecustomize.py").write_text("NAME = 'own module'\n")
     script = "import sys; print(sys.modules['sitecustomize'].NAME, sys.path[1])"

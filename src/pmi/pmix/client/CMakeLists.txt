@@ -32,8 +32,12 @@ function(link_hook platform target_path)
 endfunction()
 
 # One directory for each value that glibc gives $PLATFORM.
-add_hook(banyan_pmix_hook preload
-         "../preload/load_hook.cpp;../preload/exec_hook.cpp;../preload/preload_variable.cpp")
+set(hook_sources ../preload/load_hook.cpp ../preload/exec_hook.cpp ../preload/preload_variable.cpp
+                 ../preload/python_hook.cpp)
+add_hook(banyan_pmix_hook preload "${hook_sources}")
+set(python_source ${PROJECT_SOURCE_DIR}/bindings/python/sitecustomize.py)
+set_source_files_properties(../preload/python_hook.cpp PROPERTIES OBJECT_DEPENDS ${python_source}
+                            COMPILE_DEFINITIONS BANYAN_PYTHON_SOURCE_PATH="${python_source}")
 link_hook(${CMAKE_SYSTEM_PROCESSOR} ../pmix-hook.so)
 link_hook(native-64 ../pmix-hook.so) # kVisibleEntrySuffix
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)

@@ -12,8 +12,6 @@
 namespace banyan::pmi::preload {
 namespace {
 
-#define BANYAN_FIND_NEXT(name) find_function<decltype(name)>(find_hook()->l_next, #name)
-
 // Another library may intercept execv or execvp too. It gets the program's own call, unless the
 // entry must be added or removed.
 bool must_forward_unchanged(decltype(&execv) next_function, decltype(&execv) libc_function) {

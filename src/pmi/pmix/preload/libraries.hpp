@@ -39,6 +39,8 @@ Function* find_function(const link_map* library, const char* name,
   return nullptr;
 }
 
+#define BANYAN_FIND_NEXT(name) find_function<decltype(name)>(find_hook()->l_next, #name)
+
 // Precedes the path in an entry of LD_PRELOAD that the process's caller had not set.
 inline constexpr const char* kRestoredEntryPrefix = "/./.";
 

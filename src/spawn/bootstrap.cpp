@@ -43,7 +43,8 @@ net::NetworkOptions make_network_options(const wire::TreeOptionsT& options,
           .incarnation = os::generate_random_id(),
           .interface = options.interface,
           .first_port = options.first_port,
-          .last_port = options.last_port};
+          .last_port = options.last_port,
+          .probes_launch_links = true};
 }
 
 std::vector<std::string> list_own_host_names(const wire::TicketT& ticket) {

@@ -1,5 +1,7 @@
 """`banyan agent` and `--spawn agent`, inside private network namespaces."""
 
+import re
+import secrets
 import shutil
 
 import psutil
@@ -55,6 +57,49 @@ def test_each_agent_hosts_many_nodes_and_reaps_them(network, start_agent, start_
     assert job.wait_for_exit().assert_success().get_sorted_lines() == expected_lines
     processes = [psutil.Process(agent.process.pid) for agent in agents]
     wait_until(lambda: not any(process.children() for process in processes), "agents reap")
+
+
+def test_agent_is_contacted_during_the_spawn_delay(network, start_agent, start_job):
+    host = network.add_host()
+    agent = start_agent(host)
+    job = start_job(host.address, "--spawn-delay", "600s", "--launch-timeout", "900s", "true")
+    wait_until(lambda: f":{PORT}" in host.run_script("ss -tn state established"), "it connects")
+    assert psutil.Process(agent.process.pid).children() == []
+    job.process.terminate()
+    job.wait_for_exit()
+    wait_until(lambda: f":{PORT}" not in host.run_script("ss -tn state established"), "it closes")
+
+
+def get_launch_segment_size(start_job, host):
+    """Of the connection that has carried the job's incompressible argument to `host`."""
+    script = "ss -tin state established"
+    result = start_job(host.address, "sh", "-c", script, secrets.token_hex(8192)).wait_for_exit()
+    sockets = re.findall(r" mss:(\d+) .* bytes_received:(\d+)", result.assert_success().stdout)
+    return int(max(sockets, key=lambda fields: int(fields[1]))[0])
+
+
+def test_launch_link_has_full_segments(network, start_agent, start_job):
+    host = network.add_host()
+    start_agent(host)
+    assert get_launch_segment_size(start_job, host) > 1400
+
+
+@pytest.mark.parametrize("direction", ["saddr", "daddr"])
+def test_launch_link_has_small_segments_if_one_direction_drops_full_ones(
+    network, start_agent, start_job, direction
+):
+    host = network.add_host()
+    start_agent(host)
+    host.run_script("ip link set eth0 gso_max_segs 1")  # The filter must see single segments.
+    network.launch_host.run_script("ip link set bridge0 gso_max_segs 1")
+    receiver = network.launch_host if direction == "saddr" else host
+    receiver.run_script(
+        "nft 'add table ip filter;"
+        "add chain ip filter input { type filter hook input priority 0; };"
+        f"add rule ip filter input ip {direction} {host.address} tcp dport != {PORT} "
+        "ip length 1500 drop'"
+    )
+    assert get_launch_segment_size(start_job, host) <= 536
 
 
 def test_agent_survives_a_move_of_its_executable(network, start_agent, start_job, tmp_path):

@@ -55,15 +55,22 @@ void SpawnShortcut::mirror_announcement(const Frame& frame, const IndexSet& reci
     announcement_count_ = kMirroredTypes.size();
     return;
   }
-  const Frame copy = make_frame(wire::ShortcutAnnouncementT{}, encode_frame(envelope));
-  for (const NodeIndex child : children_) mesh_.send_frame(child, Channel::kControl, copy);
+  send_to_children(make_frame(wire::ShortcutAnnouncementT{}, encode_frame(envelope)));
+}
+
+// Without the flush, every level of the tree would add the time in which it handles the frame.
+void SpawnShortcut::send_to_children(const Frame& frame) {
+  for (const NodeIndex child : children_) {
+    mesh_.send_frame(child, Channel::kControl, frame);
+    mesh_.flush_channel(child, Channel::kControl);
+  }
 }
 
 void SpawnShortcut::handle_announcement(NodeIndex parent, const Frame& frame) {
   const auto envelope = decode_frame(frame.payload);
   if (!envelope) return;
   parent_ = parent;
-  for (const NodeIndex child : children_) mesh_.send_frame(child, Channel::kControl, frame);
+  send_to_children(frame);
   announcer_.deliver_if_next(*envelope);
   send_vote_if_complete();
 }

@@ -30,6 +30,7 @@ class SpawnShortcut {
  private:
   bool is_first_view() const { return mesh_.get_view().epoch == 0; }
   void mirror_announcement(const Frame& frame, const IndexSet& recipients, const Frame& envelope);
+  void send_to_children(const Frame& frame);
   void handle_announcement(NodeIndex parent, const Frame& frame);
   void add_vote(NodeIndex voter, JobId job_id, uint16_t rendezvous_port);
   void send_vote_if_complete();

@@ -105,6 +105,8 @@ void SpawnTree::commit_subtree(const Frame& commit) {
   ports_.spawner.commit_spawns();
   send_to_children(commit);
   for (const auto& [link, child] : children_) {
+    // The subtree need not wait while this process handles the table.
+    ports_.transport.flush_link(link);
     if (ports_.release_child_link) ports_.release_child_link(link, child.incarnation);
   }
   // Closing now could discard the table. Each child closes its link once it has the table.

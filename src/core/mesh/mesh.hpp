@@ -46,6 +46,8 @@ class Mesh {
   virtual void send_frame(NodeIndex peer, Channel channel, Frame frame) = 0;
   // Connects ahead of the first frame.
   virtual void open_channel(NodeIndex peer, Channel channel) = 0;
+  // Writes the queued frames now, ahead of the rest of the current event.
+  virtual void flush_channel(NodeIndex /*peer*/, Channel /*channel*/) {}
   // If both ends connected at once, moves both directions to one connection, so that data carries
   // TCP's acknowledgements. The move delays this node's next frames by one round trip.
   virtual void share_link(NodeIndex /*peer*/, Channel /*channel*/) {}

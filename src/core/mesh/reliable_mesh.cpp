@@ -61,6 +61,10 @@ void ReliableMesh::open_channel(NodeIndex peer, Channel channel) {
   if (!is_dead(peer)) get_session(peer, channel).ensure_link();
 }
 
+void ReliableMesh::flush_channel(NodeIndex peer, Channel channel) {
+  if (!is_dead(peer)) transport_.flush_link(get_session(peer, channel).ensure_link());
+}
+
 void ReliableMesh::share_link(NodeIndex peer, Channel channel) {
   if (peer < get_self() && !is_dead(peer)) get_session(peer, channel).move_to_accepted_link();
 }
@@ -73,9 +77,7 @@ void ReliableMesh::flush_acknowledgements() {
   for (const auto& [link, entry] : links_) entry.session->flush_acknowledgement(link);
 }
 
-void ReliableMesh::flush_parent_link() {
-  transport_.flush_link(get_session(get_control_parent(), Channel::kControl).ensure_link());
-}
+void ReliableMesh::flush_parent_link() { flush_channel(get_control_parent(), Channel::kControl); }
 
 void ReliableMesh::redial_stalled_links() {
   for (auto& [key, session] : sessions_) {

@@ -28,6 +28,7 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
 
   void send_frame(NodeIndex peer, Channel channel, Frame frame) override;
   void open_channel(NodeIndex peer, Channel channel) override;
+  void flush_channel(NodeIndex peer, Channel channel) override;
   void share_link(NodeIndex peer, Channel channel) override;
   void copy_retained_payloads(const std::function<bool(const Bytes&)>& is_selected) override;
   void flush_acknowledgements() override;

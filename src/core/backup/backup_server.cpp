@@ -6,13 +6,10 @@
 namespace banyan {
 namespace {
 
-constexpr Duration kWindowInterval = std::chrono::milliseconds(50);
 // A node that falls silent takes at most this much of the window for each of its uploads.
 constexpr size_t kMaxGrantBytes = size_t{512} << 10;
 // The uploads of one link are granted together up to this, so that they share packets.
 constexpr size_t kMaxLinkBatchBytes = size_t{1} << 20;
-// After so many intervals without a slice, the grants no longer count against the window.
-constexpr uint32_t kMaxIdleIntervalCount = 5;
 constexpr uint32_t kIntervalsPerEmptyGrant = 40;
 constexpr uint32_t kIntervalsPerEarlyReceipt = 20;
 // A job that has not fenced by then gains little from the preallocation, or needs no backup.
@@ -28,6 +25,7 @@ BackupServer::BackupServer(Scheduler& scheduler, Transport& transport,
       create_segment_(std::move(create_segment)),
       budget_(std::make_shared<StoreBudget>(limit_bytes)),
       reply_queue_(scheduler, transport, std::bind_front(&BackupServer::build_replies, this)),
+      window_(scheduler),
       window_timer_(scheduler),
       spare_timer_(scheduler) {
   dispatcher_.add_handler<wire::BackupOfferT>(std::bind_front(&BackupServer::handle_offer, this));
@@ -88,6 +86,7 @@ void BackupServer::on_link_closed(LinkId link, CloseReason /*reason*/,
   uploads_.erase(uploads_.lower_bound({link, {}}), uploads_.lower_bound({link + 1, {}}));
   unsent_receipts_.erase(link);
   queued_uploads_.erase(link);
+  window_.remove_link(link);
   reply_queue_.remove_link(link);
 }
 
@@ -122,7 +121,7 @@ void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
   uploads_[key] = {.granted_count = static_cast<uint32_t>(contribution.slices.size())};
   if (!queued_uploads_.contains(link)) queued_links_.push_back(link);
   queued_uploads_[link].push_back(key);
-  window_timer_.start_unless_pending(kWindowInterval, [this] { update_window(); });
+  window_timer_.start_unless_pending(UploadWindow::kInterval, [this] { update_window(); });
 }
 
 void BackupServer::handle_chunk(LinkId link, const wire::TransferChunkT& chunk,
@@ -133,8 +132,7 @@ void BackupServer::handle_chunk(LinkId link, const wire::TransferChunkT& chunk,
   if (upload == uploads_.end()) return;
   JobBackup& job = jobs_.at(key.id.job_id);
   Contribution& contribution = job.contributions[key.id][key.owner];
-  release_grant(upload->second.grant_interval, contribution.mean_slice_size);
-  interval_bytes_ += frame.payload.size();
+  window_.add_slice(link, upload->second.grant_interval, contribution.mean_slice_size);
   const uint32_t held_count = chunk.prefixes.front().held_count();
   // An earlier link may have delivered the slice meanwhile.
   if (held_count == contribution.slices.size() + 1) {
@@ -153,24 +151,6 @@ void BackupServer::handle_chunk(LinkId link, const wire::TransferChunkT& chunk,
     if (!queued_uploads_.contains(link)) queued_links_.push_front(link);
     queued_uploads_[link].push_front(key);
   }
-}
-
-// A grant that a much later one has overtaken waits for its node, and not in this host's queues.
-void BackupServer::release_grant(uint32_t grant_interval, size_t byte_count) {
-  if (const auto entry = granted_bytes_.find(grant_interval); entry != granted_bytes_.end()) {
-    entry->second -= std::min(entry->second, byte_count);
-  }
-  std::erase_if(granted_bytes_, [&](const auto& entry) {
-    return entry.second == 0 || entry.first + 1 < grant_interval;
-  });
-}
-
-bool BackupServer::is_window_full() const {
-  size_t byte_count = 0;
-  for (const auto& [interval, interval_byte_count] : granted_bytes_) {
-    byte_count += interval_byte_count;
-  }
-  return byte_count >= window_bytes_;
 }
 
 // A node's vote needs all of its receipts for a fence, so earlier ones only show progress.
@@ -192,7 +172,7 @@ void BackupServer::send_receipts(LinkId link) {
 }
 
 void BackupServer::grant_slices() {
-  while (!queued_links_.empty() && !is_window_full()) {
+  while (!queued_links_.empty() && !window_.is_full()) {
     std::list<UploadKey>& keys = queued_uploads_[queued_links_.front()];
     for (size_t batch_bytes = 0; batch_bytes < kMaxLinkBatchBytes && !keys.empty();
          keys.pop_front()) {
@@ -217,9 +197,9 @@ size_t BackupServer::send_grant(const UploadKey& key) {
       make_frame(wire::BackupGrantT{.id = encode_fence_id(key.id),
                                     .slices = {key.owner, granted_count, granted_count + count}}));
   granted_count += count;
-  grant_interval = interval_count_;
+  grant_interval = window_.get_interval_count();
   const size_t byte_count = size_t{count} * contribution.mean_slice_size;
-  granted_bytes_[grant_interval] += byte_count;
+  window_.add_grant(key.link, byte_count);
   return byte_count;
 }
 
@@ -233,19 +213,13 @@ void BackupServer::send_empty_grants() {
 }
 
 void BackupServer::update_window() {
-  window_bytes_ = std::max(kMinWindowBytes, window_bytes_ / 2 + interval_bytes_);
-  idle_interval_count_ = std::exchange(interval_bytes_, 0) == 0 ? idle_interval_count_ + 1 : 0;
-  if (idle_interval_count_ == kMaxIdleIntervalCount || uploads_.empty()) {
-    idle_interval_count_ = 0;
-    granted_bytes_.clear();
-  }
-  ++interval_count_;
-  if (interval_count_ % kIntervalsPerEarlyReceipt == 0) {
+  window_.end_interval(!uploads_.empty());
+  if (window_.get_interval_count() % kIntervalsPerEarlyReceipt == 0) {
     while (!unsent_receipts_.empty()) send_receipts(unsent_receipts_.begin()->first);
   }
   grant_slices();
-  if (interval_count_ % kIntervalsPerEmptyGrant == 0) send_empty_grants();
-  if (!uploads_.empty()) window_timer_.start(kWindowInterval, [this] { update_window(); });
+  if (window_.get_interval_count() % kIntervalsPerEmptyGrant == 0) send_empty_grants();
+  if (!uploads_.empty()) window_timer_.start(UploadWindow::kInterval, [this] { update_window(); });
 }
 
 void BackupServer::build_replies(LinkId link, const wire::BackupRequestT& request,

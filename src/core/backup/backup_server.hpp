@@ -2,15 +2,14 @@
 // own on the launcher's host, which those jobs cannot outlive, and decides nothing.
 //
 //   node -> backup  BackupOffer    a contribution to a fence, of the node or of its group
-//   backup -> node  BackupGrant    the slices that fit the window of all uploads
+//   backup -> node  BackupGrant    the slices that fit the window of all uploads (UploadWindow)
 //   node -> backup  TransferChunk  those slices
 //   backup -> node  BackupReceipt  the contribution is stored, or exceeds the memory limit
 //   node -> backup  BackupRequest  answered by RecordBatch frames for ranks, and by TransferChunk
 //                                  frames for whole contributions, within a window (ReplyQueue)
 //   backup -> node  BackupMiss     the answer for contributions that it lacks
 //
-// The window is about what arrives in 100 ms, so uploads add about that much to the queues of
-// this host's link, which the root's heartbeats share. Every request is idempotent.
+// Every request is idempotent.
 #pragma once
 
 #include <deque>
@@ -19,6 +18,7 @@
 #include <set>
 
 #include "core/backup/reply_queue.hpp"
+#include "core/backup/upload_window.hpp"
 #include "core/base/transport.hpp"
 #include "core/store/fence_id.hpp"
 #include "core/transfer/contribution.hpp"
@@ -41,8 +41,6 @@ class BackupServer : private LinkHandler {
   size_t get_stored_bytes() const { return budget_->reserved_bytes; }
 
  private:
-  static constexpr size_t kMinWindowBytes = size_t{2} << 20;
-
   struct JobBackup {
     std::unique_ptr<JobStore> store;  // null if its segment could not be created
     std::map<FenceId, NodeMap<Contribution>> contributions;
@@ -59,7 +57,7 @@ class BackupServer : private LinkHandler {
 
   struct Upload {
     uint32_t granted_count = 0;   // of slices
-    uint32_t grant_interval = 0;  // interval_count_ at the last grant
+    uint32_t grant_interval = 0;  // of the window, at the last grant
   };
 
   void on_link_connected(LinkId /*link*/) override {}
@@ -77,8 +75,6 @@ class BackupServer : private LinkHandler {
   void handle_release(JobId job_id);
   void end_upload(const UploadKey& key, bool is_stored);
   void send_receipts(LinkId link);
-  void release_grant(uint32_t grant_interval, size_t byte_count);
-  bool is_window_full() const;
   void grant_slices();
   // Returns the number of bytes that it has granted.
   size_t send_grant(const UploadKey& key);
@@ -99,12 +95,7 @@ class BackupServer : private LinkHandler {
   // The uploads that may have slices that are not granted. A link's later offers join its first.
   std::map<LinkId, std::list<UploadKey>> queued_uploads_;
   std::deque<LinkId> queued_links_;  // in the order of service; may have closed
-  size_t window_bytes_ = kMinWindowBytes;
-  // Those that have not arrived and count against the window, by Upload::grant_interval.
-  std::map<uint32_t, size_t> granted_bytes_;
-  size_t interval_bytes_ = 0;  // received since the last update_window
-  uint32_t interval_count_ = 0;
-  uint32_t idle_interval_count_ = 0;
+  UploadWindow window_;
   Timer window_timer_;
   JobBackup spare_;  // of preallocate_store
   uint32_t spare_rank_count_ = 0;

@@ -19,6 +19,9 @@ constexpr Duration kFailureConfirmTimeout = std::chrono::milliseconds(250);
 constexpr Duration kFailoverConfirmTimeout = std::chrono::milliseconds(50);
 constexpr Duration kFailoverDuration = std::chrono::seconds(1);
 static_assert(membership::meets_deadline(kFailureConfirmTimeout + kFailoverConfirmTimeout));
+// A stream's last ballot replaces the confirm round if it has taken no longer than that may. After
+// a longer one, the nodes that have voted first may have died meanwhile.
+constexpr Duration kMaxConfirmationAge = kFailureConfirmTimeout;
 // A trim restarts the fences that the root does not know of yet. This minimum interval lets them
 // complete a ballot or send a notice before the next one.
 constexpr Duration kTrimDelay = std::chrono::seconds(1);
@@ -74,7 +77,7 @@ FenceCoordinator::FenceCoordinator(ControlTree& tree, JobTable& job_table,
       });
   ballots.add_handler<wire::FenceBackupVoteT>(
       [this](const FenceId& id, const wire::FenceBackupVoteT& vote) {
-        handle_uploads(id, vote.lacks_backup);
+        handle_uploads(id, vote.lacks_backup, vote.is_confirmed);
       });
   ballots.add_handler<wire::FenceConfirmVoteT>(
       [this](const FenceId& id, const wire::FenceConfirmVoteT& vote) {
@@ -186,13 +189,18 @@ void FenceCoordinator::plan_transfer(OpenFence& fence, const wire::FenceEnterVot
   }
 }
 
+void FenceCoordinator::announce_request(OpenFence& fence, const Frame& request) {
+  fence.request_time = tree_.mesh.get_scheduler().get_time();
+  tree_.announcer.announce_frame(fence.nodes, request, Durability::kTransient);
+}
+
 void FenceCoordinator::request_transfer(OpenFence& fence) {
   wire::FenceTransferRequestT request = fence.transfer_request;
   const bool must_fit = !request.is_streamed || !request.is_reservation_optional;
   request.is_reservation_only = must_fit && std::exchange(fence.is_near_limit, false);
   if (!must_fit && fence.exceeds_some_limit) request.block_ranges.clear();
   fence.stage = request.is_reservation_only ? Stage::kReserving : Stage::kTransferring;
-  tree_.announcer.announce_frame(fence.nodes, make_frame(request), Durability::kTransient);
+  announce_request(fence, make_frame(request));
 }
 
 void FenceCoordinator::handle_reserve_vote(const FenceId& id) {
@@ -202,7 +210,7 @@ void FenceCoordinator::handle_reserve_vote(const FenceId& id) {
 
 void FenceCoordinator::handle_stream_vote(const FenceId& id, const wire::FenceStreamVoteT& vote) {
   if (vote.lacks_backup || !vote.is_backup_late) {
-    handle_uploads(id, vote.lacks_backup);
+    handle_uploads(id, vote.lacks_backup, vote.is_confirmed);
     return;
   }
   OpenFence* fence = find_fence(id);
@@ -212,10 +220,10 @@ void FenceCoordinator::handle_stream_vote(const FenceId& id, const wire::FenceSt
   }
   const wire::FenceCollectRequestT request{.id = encode_fence_id(id),
                                            .copy_time_us = vote.copy_time_us};
-  tree_.announcer.announce_frame(fence->nodes, make_frame(request), Durability::kTransient);
+  announce_request(*fence, make_frame(request));
 }
 
-void FenceCoordinator::handle_uploads(const FenceId& id, bool lacks_backup) {
+void FenceCoordinator::handle_uploads(const FenceId& id, bool lacks_backup, bool is_confirmed) {
   OpenFence* fence = find_fence(id);
   // A view change repeats the ballot, also once the fence collects.
   if (fence == nullptr || fence->stage != Stage::kTransferring ||
@@ -225,6 +233,10 @@ void FenceCoordinator::handle_uploads(const FenceId& id, bool lacks_backup) {
   if (lacks_backup) {
     fence->transfer_request.is_streamed = false;
     request_transfer(*fence);
+  } else if (is_confirmed &&
+             tree_.mesh.get_scheduler().get_time() - fence->request_time <= kMaxConfirmationAge) {
+    fence->stage = Stage::kConfirming;
+    handle_confirm_vote(id, {});
   } else {
     request_confirmation(*fence);
   }
@@ -250,7 +262,7 @@ void FenceCoordinator::handle_confirm_vote(const FenceId& id, const wire::FenceC
     advance_fence(*open_fence);
   };
   if (on_confirmed_ && fence->faults.empty()) {
-    on_confirmed_(fence->nodes, fence->confirm_request_time, proceed);
+    on_confirmed_(fence->nodes, fence->request_time, proceed);
   } else {
     proceed();
   }
@@ -286,9 +298,8 @@ void FenceCoordinator::on_ranks_died(const Job& job, const IndexSet& newly_dead_
 
 void FenceCoordinator::request_confirmation(OpenFence& fence, wire::FenceConfirmRequestT request) {
   fence.stage = Stage::kConfirming;
-  fence.confirm_request_time = tree_.mesh.get_scheduler().get_time();
   request.id = encode_fence_id(fence.id);
-  tree_.announcer.announce_frame(fence.nodes, make_frame(request), Durability::kTransient);
+  announce_request(fence, make_frame(request));
 }
 
 void FenceCoordinator::advance_fence(OpenFence& fence) {

@@ -56,7 +56,7 @@ class FenceCoordinator : private JobObserver {
     bool is_backup_late = false;
     bool exceeds_some_limit = false;
     std::vector<uint8_t> result;  // of the collective
-    TimePoint confirm_request_time;
+    TimePoint request_time;       // of the last request, after which the nodes poll their ranks
     Timer failure_timer;
   };
   struct JobState {
@@ -79,7 +79,7 @@ class FenceCoordinator : private JobObserver {
   void handle_enter_vote(const FenceId& id, const wire::FenceEnterVoteT& vote);
   void handle_reserve_vote(const FenceId& id);
   void handle_stream_vote(const FenceId& id, const wire::FenceStreamVoteT& vote);
-  void handle_uploads(const FenceId& id, bool lacks_backup);
+  void handle_uploads(const FenceId& id, bool lacks_backup, bool is_confirmed);
   void handle_transfer_vote(const FenceId& id);
   void handle_confirm_vote(const FenceId& id, const wire::FenceConfirmVoteT& vote);
 
@@ -87,6 +87,7 @@ class FenceCoordinator : private JobObserver {
   OpenFence* find_fence(const FenceId& id);
   OpenFence* find_or_open_fence(const FenceId& id, std::span<const wire::IndexRange> participants);
   void plan_transfer(OpenFence& fence, const wire::FenceEnterVoteT& vote) const;
+  void announce_request(OpenFence& fence, const Frame& request);
   void request_transfer(OpenFence& fence);
   void request_confirmation(OpenFence& fence, wire::FenceConfirmRequestT request = {});
   // Acts on the fence's faults and stage. It may decide, and so destroy, the fence.

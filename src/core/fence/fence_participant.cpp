@@ -74,12 +74,13 @@ void FenceParticipant::add_announcement_handlers() {
       [this](const wire::FenceOpenedT& opened) { handle_opened(opened); });
   dispatcher.add_handler<wire::FenceTransferRequestT>(
       [this](const wire::FenceTransferRequestT& request) {
-        SetState* set = find_open_set(decode_fence_id(request.id));
+        const FenceId id = decode_fence_id(request.id);
+        SetState* set = request.is_streamed ? poll_open_set(id) : find_open_set(id);
         if (set != nullptr) set->round->handle_transfer_request(request);
       });
   dispatcher.add_handler<wire::FenceCollectRequestT>(
       [this](const wire::FenceCollectRequestT& request) {
-        SetState* set = find_open_set(decode_fence_id(request.id));
+        SetState* set = poll_open_set(decode_fence_id(request.id));
         if (set != nullptr) set->round->handle_collect_request(request);
       });
   dispatcher.add_handler<wire::FenceConfirmRequestT>(
@@ -214,7 +215,7 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
   set.round =
       std::make_unique<FenceRound>(FenceRound::Services{tree_, notice_relay_, exchange_, streams_,
                                                         backup_, state.store, state.job},
-                                   set.id, set.participants, set.nodes);
+                                   set.id, set.participants, set.nodes, set.queue);
   set.round->report_faults(find_faults(state.job, set));
   if (set.has_lost_ranks) set.round->send_notice();
   // The handshakes for a job's first transfer overlap with the wait for the other local ranks.
@@ -236,7 +237,7 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
 void FenceParticipant::advance_set(JobState& state, SetState& set) {
   if (set.queue.has_any_entered()) open_round(state, set);
   if (set.queue.have_all_entered()) {
-    set.round->cast_enter_vote(set.queue, can_stream(state, set), state.is_preparing);
+    set.round->cast_enter_vote(can_stream(state, set), state.is_preparing);
   }
 }
 
@@ -255,18 +256,21 @@ void FenceParticipant::handle_confirm_request(const wire::FenceConfirmRequestT& 
   confirm_fence(id);
 }
 
-void FenceParticipant::confirm_fence(const FenceId& id) {
+FenceParticipant::SetState* FenceParticipant::poll_open_set(const FenceId& id) {
   SetState* set = find_open_set(id);
-  if (set == nullptr) return;
+  if (set == nullptr) return nullptr;
   // The participants are copied, because the report of an exit can erase `set`.
   const bool are_exits_reported = poll_ranks_(id.job_id, IndexSet(set->participants));
   set = find_open_set(id);
+  if (set != nullptr) set->round->record_poll(are_exits_reported);
+  return set;
+}
+
+void FenceParticipant::confirm_fence(const FenceId& id) {
+  SetState* set = poll_open_set(id);
   if (set == nullptr) return;
-  // A fence that streamed while any death ended the job may have carried values of this one.
-  const bool holds_tables =
-      streams_.are_deaths_fatal(jobs_.at(id.job_id).job) || streams_.pull_tables(id.job_id);
-  if (set->round->has_faults() || (are_exits_reported && holds_tables)) {
-    set->round->cast_confirm_vote(set->queue);
+  if (set->round->can_confirm() || set->round->has_faults()) {
+    set->round->cast_confirm_vote();
   } else {
     set->round->schedule_retry([this, id] { confirm_fence(id); });
   }

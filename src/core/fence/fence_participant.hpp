@@ -14,6 +14,9 @@
 //   up    FenceConfirmVote      after a poll of the local ranks; names those that are lost
 //   down  FenceDecision         success makes the blocks visible
 //
+// FenceStreamVote and FenceBackupVote follow a poll too. If such a ballot is quick and finds no
+// fault, the decision follows it at once.
+//
 // A fence that is slow or has a fault may never complete a ballot, so a node sends a FenceNotice.
 // The root answers with FenceOpened, from which nodes where no rank has entered learn of the fence.
 // Any fault takes the fence straight to the confirm round. Lost ranks fail all of the set's entered
@@ -133,6 +136,8 @@ class FenceParticipant : private JobObserver {
   void report_status(uint64_t query_id);
   void handle_opened(const wire::FenceOpenedT& opened);
   void handle_confirm_request(const wire::FenceConfirmRequestT& request);
+  // As find_open_set, after a poll of the local participants.
+  SetState* poll_open_set(const FenceId& id);
   void confirm_fence(const FenceId& id);
   void handle_decision(const wire::FenceDecisionT& decision);
   // The fence of `reported_entries` has returned kLimitExceeded. That excuses the lost puts only in

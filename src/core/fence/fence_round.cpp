@@ -32,11 +32,12 @@ size_t count_charged_bytes(std::span<const StoredSlice> slices) {
 }  // namespace
 
 FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& participants,
-                       const IndexSet& nodes)
+                       const IndexSet& nodes, const EntryQueue& queue)
     : services_(services),
       id_(id),
       participants_(participants),
       nodes_(nodes),
+      queue_(queue),
       notice_timer_(services.tree.mesh.get_scheduler()),
       retry_timer_(services.tree.mesh.get_scheduler()),
       backup_timer_(services.tree.mesh.get_scheduler()),
@@ -44,7 +45,7 @@ FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& par
   notice_timer_.start(kNoticeDelay, [this] { send_notice(); });
 }
 
-void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool is_job_preparing) {
+void FenceRound::cast_enter_vote(bool can_stream, bool is_job_preparing) {
   JobStore& store = services_.store;
   if (!faults_.empty() || std::exchange(has_entered_, true)) return;
   own_slices_ = store.collect_own_slices(nodes_);
@@ -52,7 +53,7 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
 
   wire::FenceEnterVoteT vote;
   vote.participants = participants_.to_wire();
-  const CollectiveState& contribution = queue.get_contribution();
+  const CollectiveState& contribution = queue_.get_contribution();
   if (contribution.is_mismatched || contribution.call.kind() != wire::CollectiveKind::Fence) {
     vote.collective = std::make_unique<CollectiveState>(contribution);
   }
@@ -282,14 +283,17 @@ void FenceRound::cast_stream_votes(const FenceStream& stream) {
   const bool is_pending = state == UploadState::kPending;
   const bool has_failed = state == UploadState::kFailed;
   Reducer& reducer = services_.tree.reducer;
+  const auto is_confirmed = [&] { return faults_.empty() && !has_lost_puts() && can_confirm(); };
   if (is_awaiting_backup_) {
     if (is_pending) return;
-    reducer.cast_vote(id_, nodes_, make_frame(wire::FenceBackupVoteT{.lacks_backup = has_failed}));
+    const wire::FenceBackupVoteT vote{.lacks_backup = has_failed, .is_confirmed = is_confirmed()};
+    reducer.cast_vote(id_, nodes_, make_frame(vote));
   } else if (stream.holds_copies() && (!is_pending || min_backup_timeout_ > Duration::zero())) {
     const wire::FenceStreamVoteT vote{
         .lacks_backup = has_failed,
         .is_backup_late = is_pending,
-        .copy_time_us = static_cast<uint32_t>(stream.get_copy_time().count())};
+        .copy_time_us = static_cast<uint32_t>(stream.get_copy_time().count()),
+        .is_confirmed = is_confirmed()};
     reducer.cast_vote(id_, nodes_, make_frame(vote));
   }
 }
@@ -313,15 +317,25 @@ IndexSet FenceRound::get_own_versions() const {
   return versions;
 }
 
-void FenceRound::cast_confirm_vote(const EntryQueue& queue) {
-  has_confirmed_ = true;
-  faults_.pending_fence_count = queue.get_pending_count();
+bool FenceRound::has_lost_puts() const {
   const auto has_lost_put = [&, versions = get_own_versions()](const EntryQueue::Entry& entry) {
     return services_.store.get_lost_puts().has_put(entry, nodes_, versions);
   };
-  faults_.has_lost_puts =
-      services_.store.lacks_tombstones() ||
-      (queue.has_any_entered() && std::ranges::any_of(queue.get_entries(), has_lost_put));
+  return services_.store.lacks_tombstones() ||
+         (queue_.has_any_entered() && std::ranges::any_of(queue_.get_entries(), has_lost_put));
+}
+
+// A fence that streamed while any death ended the job may have carried values of this one.
+bool FenceRound::can_confirm() const {
+  const bool holds_tables = services_.streams.are_deaths_fatal(services_.job) ||
+                            services_.streams.pull_tables(id_.job_id);
+  return holds_tables && are_exits_reported_;
+}
+
+void FenceRound::cast_confirm_vote() {
+  has_confirmed_ = true;
+  faults_.pending_fence_count = queue_.get_pending_count();
+  faults_.has_lost_puts = has_lost_puts();
   services_.tree.reducer.cast_vote(id_, nodes_, make_frame(faults_.to_wire()));
 }
 

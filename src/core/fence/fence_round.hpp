@@ -21,15 +21,15 @@ class FenceRound {
     const Job& job;
   };
 
-  // `participants` and `nodes` must outlive the round.
+  // `participants`, `nodes` and `queue` must outlive the round.
   FenceRound(Services services, const FenceId& id, const IndexSet& participants,
-             const IndexSet& nodes);
+             const IndexSet& nodes, const EntryQueue& queue);
   ~FenceRound() {
     if (!keeps_uploads_) services_.backup.erase_uploads(id_);
   }
 
   // Every local participant has entered. Repeated calls are ignored.
-  void cast_enter_vote(const EntryQueue& queue, bool can_stream, bool is_job_preparing);
+  void cast_enter_vote(bool can_stream, bool is_job_preparing);
   // Tells the root, unless `faults` is empty or the root needs no further notice.
   void report_faults(const FenceFaults& faults);
   // Does nothing if the root needs no notice.
@@ -44,7 +44,11 @@ class FenceRound {
   bool has_faults() const { return !faults_.empty(); }
   // Runs `task` after a short interval, unless the round ends first.
   void schedule_retry(std::function<void()> task);
-  void cast_confirm_vote(const EntryQueue& queue);
+  // `are_exits_reported` is the result of a FenceParticipant::RankPoller.
+  void record_poll(bool are_exits_reported) { are_exits_reported_ = are_exits_reported; }
+  // Whether a confirmation has nothing to wait for. Starts the pulls that it needs.
+  bool can_confirm() const;
+  void cast_confirm_vote();
   // The fence has succeeded.
   void publish_blocks();
   // The fence has exceeded a store limit. Its blocks would make every later one fail too.
@@ -59,6 +63,7 @@ class FenceRound {
   void start_stream(const wire::FenceTransferRequestT& request);
   void start_uploads(const IndexSet& owners);
   void cast_stream_votes(const FenceStream& stream);
+  bool has_lost_puts() const;
   void start_race();
   size_t get_max_unreserved_bytes() const;
   void start_collection(const wire::FenceTransferRequestT& request);
@@ -78,6 +83,7 @@ class FenceRound {
   FenceId id_;
   const IndexSet& participants_;
   const IndexSet& nodes_;
+  const EntryQueue& queue_;
   std::vector<StoredSlice> own_slices_;
   std::vector<wire::BlockSlice> inline_slices_;
   IndexSet uploaded_owners_;  // whose contributions this node uploads
@@ -92,6 +98,7 @@ class FenceRound {
   bool is_awaiting_backup_ = false;  // the root has all copies' votes, and lacks some uploads
   bool is_racing_backup_ = false;    // the table is collected beside the uploads
   bool keeps_uploads_ = false;       // the stream has succeeded, and may have to repeat them
+  bool are_exits_reported_ = false;  // at the last poll
   bool has_confirmed_ = false;
   bool is_known_to_root_ = false;
   Timer notice_timer_;

@@ -102,10 +102,12 @@ void register_fence_votes(Reducer& reducer) {
         total.lacks_backup = total.lacks_backup || vote.lacks_backup;
         total.is_backup_late = total.is_backup_late || vote.is_backup_late;
         total.copy_time_us = std::max(total.copy_time_us, vote.copy_time_us);
+        total.is_confirmed = total.is_confirmed && vote.is_confirmed;
       });
   reducer.set_merge_function<wire::FenceBackupVoteT>(
       [](wire::FenceBackupVoteT& total, const wire::FenceBackupVoteT& vote) {
         total.lacks_backup = total.lacks_backup || vote.lacks_backup;
+        total.is_confirmed = total.is_confirmed && vote.is_confirmed;
       });
   reducer.set_merge_function<wire::FenceConfirmVoteT>(merge_confirm_votes);
 }

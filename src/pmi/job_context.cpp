@@ -183,7 +183,8 @@ void JobContext::report_lost_ranks(const IndexSet& lost_ranks) {
 }
 
 void JobContext::put_value(Rank rank, std::string_view key, ByteSpan value) {
-  node_.store.put_value(job_.id, rank, key, value);
+  has_refused_put_ |= node_.store.put_value(job_.id, rank, key, value, PutKind::kRequired) ==
+                      Status::kLimitExceeded;
 }
 
 void JobContext::disable_streaming() { node_.fence.disable_streaming(job_.id); }
@@ -194,6 +195,11 @@ bool JobContext::can_enter_fence(Rank rank, const Continuation& on_completed,
   if (job_.dead_local_ranks.contains(rank) && !job_.exited_local_ranks.contains(rank)) {
     node_.job_runner.cancel_pending_exit(job_.id, rank);
     handle_outcome(Status::kRanksLost, IndexSet::from_indexes({rank}), options, on_completed);
+    return false;
+  }
+  // The store reports the put only to the rank's next fence, which may have been one of libbanyan.
+  if (has_refused_put_) {
+    report_full_store();
     return false;
   }
   // An error would pair the rank's later calls with the wrong fences.

@@ -87,7 +87,7 @@ class JobContext {
   // A local rank has read kParentPortKey, and connects to the parent next.
   void record_parent_port_read() { has_read_parent_port_ = true; }
 
-  // If the store is full, the next fence of `rank` fails.
+  // No fence drops the value. If the store refuses it, this node's next fence ends the job.
   void put_value(Rank rank, std::string_view key, ByteSpan value);
   // Every fence that this node enters from now on brings all its values to every node.
   void disable_streaming();
@@ -159,6 +159,7 @@ class JobContext {
   Timer abort_timer_;
   bool is_aborted_ = false;
   bool has_completed_fence_ = false;
+  bool has_refused_put_ = false;
   bool has_read_parent_port_ = false;
   std::map<std::string, os::TemporaryPath> paths_;
   std::shared_ptr<JobContext*> handle_ = std::make_shared<JobContext*>(this);  // held weakly

@@ -256,16 +256,19 @@ std::optional<size_t> JobStore::allocate_own_record(size_t size) {
   return std::exchange(offset, offset + size);
 }
 
-void JobStore::add_to_open_block(size_t record_offset, size_t record_size, bool is_tombstone) {
+void JobStore::add_to_open_block(size_t record_offset, size_t record_size, PutKind kind) {
+  const bool is_tombstone = kind == PutKind::kTombstone;
+  const bool is_droppable = kind == PutKind::kDroppable;
   std::vector<Block>& blocks = logs_[self_].blocks;
   const auto can_append = [&](const Block& block) {
-    return block.has_tombstones == is_tombstone && block.size < kFullBlockSize &&
-           block.segment_offset + block.size == record_offset;
+    return block.has_tombstones == is_tombstone && block.is_droppable == is_droppable &&
+           block.size < kFullBlockSize && block.segment_offset + block.size == record_offset;
   };
   if (!has_open_block_ || !can_append(blocks.back())) {
     blocks.push_back({.version = blocks.size() + 1,
                       .segment_offset = record_offset,
                       .has_tombstones = is_tombstone,
+                      .is_droppable = is_droppable,
                       .begin_bytes = blocks.empty() ? 0 : blocks.back().get_end_bytes()});
     has_open_block_ = true;
   }
@@ -275,7 +278,7 @@ void JobStore::add_to_open_block(size_t record_offset, size_t record_size, bool 
   ++block.record_count;
 }
 
-Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value) {
+Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value, PutKind kind) {
   if (rank >= rank_count_) return Status::kInvalidArgument;
   if (key.size() > kMaxKeySize || value.size() > kMaxValueSize) return Status::kLimitExceeded;
   const Record record{rank, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size()),
@@ -295,13 +298,13 @@ Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value) {
   }
   logs_[self_].charged_bytes += get_charged_bytes(record.get_size(), 1);
   writer_ranks_.insert(rank);
-  write_own_record(*offset, record, key, value, /*is_tombstone=*/false);
+  write_own_record(*offset, record, key, value, kind);
   return Status::kOk;
 }
 
 void JobStore::write_own_record(size_t offset, const Record& record, std::string_view key,
-                                ByteSpan value, bool is_tombstone) {
-  add_to_open_block(offset, record.get_size(), is_tombstone);
+                                ByteSpan value, PutKind kind) {
+  add_to_open_block(offset, record.get_size(), kind);
   segment_->write_bytes(offset + record.get_value_offset(), value);
   uint8_t* destination = segment_->get_memory().data() + offset;
   std::memcpy(destination, &record, sizeof record);
@@ -332,7 +335,7 @@ bool JobStore::write_tombstone(Rank rank, std::string_view tombstone_key, uint32
   const Record record{rank, static_cast<uint32_t>(tombstone_key.size()), 0, put_index};
   // A local record is in both directories.
   const std::optional<RecordRun> run = allocate_tombstones(record.get_size(), 2);
-  if (run) write_own_record(run->segment_offset, record, tombstone_key, {}, /*is_tombstone=*/true);
+  if (run) write_own_record(run->segment_offset, record, tombstone_key, {}, PutKind::kTombstone);
   return run.has_value();
 }
 
@@ -376,7 +379,7 @@ void JobStore::abandon_blocks(std::span<const StoredSlice> slices) {
   std::vector<size_t> record_offsets;
   for (const StoredSlice& stored : slices) {
     Block& block = log.blocks[stored.slice.version() - 1];
-    if (block.has_tombstones || std::exchange(block.is_abandoned, true)) continue;
+    if (!block.is_droppable || std::exchange(block.is_abandoned, true)) continue;
     log.charged_bytes -= get_charged_bytes(block.size, block.record_count);
     const IndexSet lacking_nodes = select_lacking_nodes(block.version);
     visit_records({block.segment_offset, block.size, block.record_count},

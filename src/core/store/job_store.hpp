@@ -41,6 +41,13 @@ struct RecordRun {
   uint32_t record_count = 0;
 };
 
+// A fence that exceeds the limit drops only the first kind. Later fences carry the others again.
+enum class PutKind : uint8_t {
+  kDroppable,  // its readers check for a tombstone
+  kRequired,
+  kTombstone,  // only JobStore writes these
+};
+
 class JobStore {
  public:
   // Space that counts against the limit, for blocks that have yet to arrive. It must not outlive
@@ -115,7 +122,8 @@ class JobStore {
     return get_own_bytes() / std::max(1U, writer_ranks_.size());
   }
 
-  Status put_value(Rank rank, std::string_view key, ByteSpan value);
+  Status put_value(Rank rank, std::string_view key, ByteSpan value,
+                   PutKind kind = PutKind::kDroppable);
   // The index of the next local put. Refused puts count too.
   uint32_t get_put_count() const { return put_count_; }
   // Whether a lost put's tombstone has found no space. No fence may succeed without it.
@@ -192,6 +200,7 @@ class JobStore {
     bool is_in_overflow = false;
     bool has_tombstones = false;
     // Only of a local block.
+    bool is_droppable = false;
     bool is_abandoned = false;
     uint64_t begin_bytes = 0;  // as in wire::BlockRange
 
@@ -224,13 +233,13 @@ class JobStore {
   // Returns the segment offset, or nullopt at the limit.
   std::optional<size_t> allocate_own_record(size_t size);
   void write_own_record(size_t offset, const store_layout::Record& record, std::string_view key,
-                        ByteSpan value, bool is_tombstone);
+                        ByteSpan value, PutKind kind);
   // replaces_value: some node may hold an earlier value of `key`.
   void add_tombstone(Rank rank, std::string_view key, uint32_t put_index, bool replaces_value);
   // Returns false if there is no space.
   bool write_tombstone(Rank rank, std::string_view tombstone_key, uint32_t put_index);
   std::optional<RecordRun> allocate_tombstones(size_t size, uint32_t record_count);
-  void add_to_open_block(size_t record_offset, size_t record_size, bool is_tombstone);
+  void add_to_open_block(size_t record_offset, size_t record_size, PutKind kind);
   uint64_t get_replicated_version(const IndexSet& nodes) const;
   IndexSet select_lacking_nodes(uint64_t version) const;
   // Takes the space from reserved_block_bytes_, as far as that suffices.

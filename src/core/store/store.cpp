@@ -9,9 +9,11 @@ Store::Store(Mesh& mesh, JobTable& job_table, SegmentFactory create_segment, siz
   job_table.add_observer(*this);
 }
 
-Status Store::put_value(JobId job_id, Rank rank, std::string_view key, ByteSpan value) {
+Status Store::put_value(JobId job_id, Rank rank, std::string_view key, ByteSpan value,
+                        PutKind kind) {
   JobStore* job_store = find_job_store(job_id);
-  return job_store == nullptr ? Status::kDisconnected : job_store->put_value(rank, key, value);
+  return job_store == nullptr ? Status::kDisconnected
+                              : job_store->put_value(rank, key, value, kind);
 }
 
 const Segment* Store::get_segment(JobId job_id) const {

@@ -18,7 +18,8 @@ class Store : private JobObserver {
   // Copies `key` and `value`. `rank` sees the value at once, and other ranks after a fence.
   // Returns kLimitExceeded past kMaxKeySize, kMaxValueSize or a store limit. In the last
   // case the next fence that includes `rank` fails too, so the caller may ignore the status.
-  Status put_value(JobId job_id, Rank rank, std::string_view key, ByteSpan value);
+  Status put_value(JobId job_id, Rank rank, std::string_view key, ByteSpan value,
+                   PutKind kind = PutKind::kDroppable);
 
   // Both return nullptr if the job is unknown, or its segment is released or could not be created.
   const Segment* get_segment(JobId job_id) const;

@@ -1,0 +1,10 @@
+#!/bin/bash
+# A full store refuses a PMI-1 put, and only a libbanyan fence reports that. After the next PMI-1 barrier, which succeeds, a get
+# returns the older value. CONTROL=1 stays within the limit.
+. "$(dirname "$0")/../support/namespaces.sh"
+compile_program refused_pmi_put -L"$BANYAN_PREFIX/lib/banyan" -Wl,-rpath,"$BANYAN_PREFIX/lib/banyan" -lpmi
+key_count=5000; is_control && key_count=100
+"$BANYAN" run --local-nodes 1 --ppn 1 --store-limit 4M --time-limit 30 ./refused_pmi_put $key_count >output 2>&1
+echo "status $?"; cat output
+grep -q 'replaced=old' output && exit 1
+grep -q 'replaced=new\|exceeds --store-limit' output || exit 2

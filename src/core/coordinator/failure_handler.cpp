@@ -231,12 +231,13 @@ void FailureHandler::withdraw_late_end(JobRun& run) {
   run.result.has_started = true;
 }
 
-void FailureHandler::handle_time_limit(JobRun& run) {
+void FailureHandler::handle_time_limit(JobRun& run, const char* reason) {
+  run.time_limit_timer.cancel();
+  run.attempt_limit_timer.cancel();
   terminator_.limit_core_dumps(run);
   add_root_failure(run, {.kind = wire::FailureKind::TimeLimit,
                          .exit_status = kTimeLimitStatus,
-                         .text = run.job.spec.attempt_time_limit_ms == 0 ? kTimeLimitReason
-                                                                         : kAttemptTimeLimitReason,
+                         .text = reason,
                          .ends_job = true});
   if (!describe_ranks_ || (run.phase != RunPhase::kStarting && run.phase != RunPhase::kRunning)) {
     terminator_.end_job(run, SIGTERM);

@@ -36,7 +36,7 @@ class FailureHandler {
   // May remove the run.
   void handle_lost_nodes(JobRun& run, const IndexSet& newly_dead_nodes);
   void handle_launch_timeout(JobRun& run);
-  void handle_time_limit(JobRun& run);
+  void handle_time_limit(JobRun& run, const char* reason);
   static void withdraw_late_end(JobRun& run);
   void abort_job(const wire::AbortJobT& request);
   void add_root_failure(JobRun& run, const wire::FailureT& failure);

@@ -41,21 +41,17 @@ void JobCoordinator::add_vote_handlers() {
   tree_.reducer.set_merge_function<wire::JobDrainedT>(&merge_drained_votes);
   auto& votes = tree_.reducer.get_dispatcher();
   votes.add_handler<wire::JobPrepared>([this](const VoteKey& key, const wire::JobPrepared& total) {
-    if (JobRun* run = runs_.find_run(key.job_id)) run->rendezvous_port = total.rendezvous_port();
-    ports_.run_before_start(key.job_id,
-                            std::bind_front(&JobCoordinator::start_ranks, this, key.job_id,
-                                            tree_.mesh.get_scheduler().get_time()));
-    // The launch timeout is for the nodes, and must not fail a job that waits for the queue store.
-    if (JobRun* run = runs_.find_run(key.job_id);
-        run != nullptr && run->awaits_prepared_vote() && run->failures.empty()) {
-      run->deadline_timer.cancel();
-    }
+    JobRun* run = runs_.find_run(key.job_id);
+    if (run == nullptr) return;
+    run->rendezvous_port = total.rendezvous_port();
+    handle_prepared_vote(*run);
   });
   votes.add_handler<wire::JobStarted>([this](const VoteKey& key, const wire::JobStarted&) {
     JobRun* run = runs_.find_run(key.job_id);
     if (run == nullptr || run->phase != RunPhase::kStarting) return;
     run->phase = RunPhase::kRunning;
     run->result.has_started = true;
+    start_attempt_timer(*run, /*delay=*/{});  // if the previous root has started it
     records_.save_record(*run);
     run->deadline_timer.cancel();
     launcher_.report_phase(key.job_id, wire::Phase::Started);
@@ -97,6 +93,46 @@ void JobCoordinator::add_vote_handlers() {
   });
 }
 
+// Each view repeats the vote.
+void JobCoordinator::handle_prepared_vote(JobRun& run) {
+  // A store that works takes less, and its jobs need no further commit.
+  constexpr std::chrono::milliseconds kHoldRecordDelay{100};
+  if (!run.awaits_prepared_vote() || !run.failures.empty()) return;
+  // The launch timeout is for the nodes, and must not fail a job that waits for the queue store.
+  const bool awaits_truncation =
+      run.job.spec.awaits_truncation && !is_spawned(run.job.spec) && !run.is_output_truncated;
+  if (run.job.spec.is_detached || awaits_truncation) run.deadline_timer.cancel();
+  if (run.job.spec.is_detached) {
+    run.phase = RunPhase::kPreparing;  // the vote shows that no earlier root has started it
+    run.result.is_start_withheld = true;
+    if (!run.has_recorded_hold) {
+      run.hold_timer.start_unless_pending(kHoldRecordDelay,
+                                          [this, &run] { records_.save_record(run); });
+    }
+  }
+  ports_.run_before_start(run.job.id,
+                          std::bind_front(&JobCoordinator::start_ranks, this, run.job.id,
+                                          tree_.mesh.get_scheduler().get_time()));
+}
+
+void JobCoordinator::withdraw_job(const wire::AbortJobT& request) {
+  JobRun* run = runs_.find_run(request.job_id);
+  if (run == nullptr) return;
+  run->result.is_start_withheld |= run->phase == RunPhase::kPreparing;
+  failure_handler_.abort_job(request);
+}
+
+void JobCoordinator::start_attempt_timer(JobRun& run, Duration delay) {
+  if (run.attempt_delay) return;
+  run.attempt_delay = delay;
+  if (run.job.spec.attempt_time_limit_ms == 0) return;
+  const TimePoint deadline =
+      run.creation_time + delay + std::chrono::milliseconds(run.job.spec.attempt_time_limit_ms);
+  run.attempt_limit_timer.start(
+      std::max<Duration>(deadline - tree_.mesh.get_scheduler().get_time(), {}),
+      [this, &run] { failure_handler_.handle_time_limit(run, kAttemptTimeLimitReason); });
+}
+
 void JobCoordinator::start_ranks(JobId job_id, TimePoint prepared_time) {
   JobRun* run = runs_.find_run(job_id);
   if (run == nullptr || !run->awaits_prepared_vote() || !run->failures.empty()) return;
@@ -106,6 +142,9 @@ void JobCoordinator::start_ranks(JobId job_id, TimePoint prepared_time) {
     return;
   }
   run->phase = RunPhase::kStarting;
+  run->result.is_start_withheld = false;
+  run->hold_timer.cancel();
+  start_attempt_timer(*run, tree_.mesh.get_scheduler().get_time() - run->creation_time);
   run->deadline_timer.start_unless_pending(
       run->launch_timeout, [this, run] { failure_handler_.handle_launch_timeout(*run); });
   run->preparation_time = prepared_time - run->creation_time;
@@ -115,7 +154,8 @@ void JobCoordinator::start_ranks(JobId job_id, TimePoint prepared_time) {
   const IndexSet& nodes = run->job.map.get_all_nodes();
   tree_.announcer.announce_frame(
       nodes, make_frame(wire::StartJobT{.job_id = job_id, .rendezvous_port = run->rendezvous_port}),
-      nodes.size() == 1 ? Durability::kDurableWithNextCommit : Durability::kDurableInGroupCommit);
+      nodes.size() == 1 && !run->has_recorded_hold ? Durability::kDurableWithNextCommit
+                                                   : Durability::kDurableInGroupCommit);
   run->sync_points.start_series(run->preparation_time);
   if (!std::exchange(has_prepared_job_, true)) ports_.on_job_prepared();
   launcher_.report_phase(job_id, wire::Phase::Prepared);
@@ -269,9 +309,11 @@ JobRun& JobCoordinator::add_run(const Job& job, Duration launch_timeout, Duratio
                            [this, &run] { failure_handler_.handle_launch_timeout(run); });
   if (job.spec.time_limit_ms != 0) {
     const Duration time_limit = std::chrono::milliseconds(job.spec.time_limit_ms);
-    run.time_limit_timer.start(time_limit - std::min(age, time_limit),
-                               [this, &run] { failure_handler_.handle_time_limit(run); });
+    run.time_limit_timer.start(time_limit - std::min(age, time_limit), [this, &run] {
+      failure_handler_.handle_time_limit(run, kTimeLimitReason);
+    });
   }
+  if (!job.spec.is_detached) start_attempt_timer(run, /*delay=*/{});
   return run;
 }
 
@@ -310,6 +352,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   if (job == nullptr) return;
   JobRun& run = add_run(*job, Duration(record.launch_timeout_us), age);
   records_.restore_state(run, record);
+  if (record.attempt_delay_us) start_attempt_timer(run, Duration(*record.attempt_delay_us));
   if (record.is_end_requested) terminator_.limit_core_dumps(run);
   const auto repeat_spec = [&] {
     wire::JobSpecT spec = job->spec;
@@ -322,7 +365,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
       repeat_spec();
       if (!run.failures.empty()) {
         terminator_.end_job(run, SIGTERM);
-      } else if (job->map.get_all_nodes().size() == 1) {
+      } else if (job->map.get_all_nodes().size() == 1 && !run.has_recorded_hold) {
         run.phase = RunPhase::kStarting;
       }
       break;

@@ -27,6 +27,8 @@ class JobCoordinator {
   // `frame` is a RankInput.
   void send_input(JobId job_id, const Frame& frame);
   void abort_job(const wire::AbortJobT& request) { failure_handler_.abort_job(request); }
+  // Likewise, but if no rank has been told to start, the result has is_start_withheld.
+  void withdraw_job(const wire::AbortJobT& request);
   void confirm_truncation(JobId job_id);
   void confirm_exit(NodeIndex node) { terminator_.confirm_exit(node); }
   // `time` is on this root's clock.
@@ -55,6 +57,9 @@ class JobCoordinator {
   void add_report_handlers();
   JobRun& add_run(const Job& job, Duration launch_timeout, Duration age);
   void announce_spec(const JobRun& run, const wire::JobSpecT& spec);
+  void handle_prepared_vote(JobRun& run);
+  // `delay` is as JobRun::attempt_delay. Only the first call has an effect.
+  void start_attempt_timer(JobRun& run, Duration delay);
   void start_ranks(JobId job_id, TimePoint prepared_time);
   void request_truncation(JobRun& run);
   void restore_job(const wire::JobRecordT& record, Duration age);

@@ -32,6 +32,8 @@ struct JobRun {
         lease_timer(scheduler),
         exit_report_timer(scheduler),
         time_limit_timer(scheduler),
+        attempt_limit_timer(scheduler),
+        hold_timer(scheduler),
         warning_timer(scheduler),
         slow_end_timer(scheduler),
         child_timer(scheduler),
@@ -93,6 +95,10 @@ struct JobRun {
   IndexSet nodes_without_exit_report;  // of those that need one
   Timer exit_report_timer;             // pending while there are any, until their leases expire
   Timer time_limit_timer;
+  std::optional<Duration> attempt_delay;  // from creation_time until the attempt's time counts
+  Timer attempt_limit_timer;
+  bool has_recorded_hold = false;  // a record has had result.is_start_withheld
+  Timer hold_timer;                // until that record is saved
   Timer warning_timer;
   Timer slow_end_timer;
   JobFamily family;

@@ -34,6 +34,8 @@ void RunRecords::save_record(JobRun& run) {
   }
   record.warnings = std::make_unique<wire::WarningRecordT>(run.warnings.make_record());
   if (run.preparation_time) record.preparation_time_us = run.preparation_time->count();
+  if (run.attempt_delay) record.attempt_delay_us = run.attempt_delay->count();
+  run.has_recorded_hold |= run.result.is_start_withheld;
   record.rendezvous_port = run.rendezvous_port;
   record.is_suspended = run.is_suspended;
   record.family = run.family.make_record();
@@ -66,7 +68,10 @@ std::optional<RecordedRun> RunRecords::find_recorded_run(JobId job_id) const {
   auto map = spec ? JobMap::from_blocks(spec->reserves_slots ? spec->reserved_map : spec->map)
                   : std::nullopt;
   if (!map) return std::nullopt;
-  return RecordedRun{std::move(*map), tree_.records.get_age(get_record_key(job_id))};
+  const std::string key = get_record_key(job_id);
+  const Duration age = tree_.records.get_age(key);
+  const auto* record = get_header<wire::JobRecord>(*tree_.records.find_record(key));
+  return RecordedRun{std::move(*map), age, age - Duration(record->attempt_delay_us().value_or(0))};
 }
 
 std::vector<std::pair<wire::JobRecordT, Duration>> RunRecords::list_records() const {
@@ -112,6 +117,7 @@ void RunRecords::restore_state(JobRun& run, const wire::JobRecordT& record) {
     run.preparation_time = Duration(*record.preparation_time_us);
     run.failures.set_sync_point(/*id=*/0, run.creation_time + *run.preparation_time);
   }
+  run.has_recorded_hold = run.result.is_start_withheld;
   run.rendezvous_port = record.rendezvous_port;
   run.is_suspended = record.is_suspended;
   if (record.family) run.family.restore_record(*record.family);

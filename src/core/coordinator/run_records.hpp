@@ -5,7 +5,8 @@
 // recorded: nodes report theirs again, and the view names the rest.
 //
 // The StartJob of a job on one node does not wait for its commit. So a new root takes such a job as
-// starting, and the node's vote tells it whether that still needs a StartJob.
+// starting, and the node's vote tells it whether that still needs a StartJob. The exception is a
+// job whose record says that its start is withheld: its StartJob does wait for the commit.
 #pragma once
 
 #include "core/coordinator/run_table.hpp"
@@ -16,6 +17,7 @@ namespace banyan {
 struct RecordedRun {
   JobMap map;  // of its slots
   Duration age;
+  Duration attempt_age;
 };
 
 class RunRecords {

@@ -119,6 +119,7 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
     run.time_limit_timer.start(std::chrono::milliseconds(spec.time_limit_ms),
                                [this, &run] { record_running_ranks(run); });
   }
+  if (!spec.is_detached) start_attempt_timer(run);
   start_span(run);
   run.is_first_job = !std::exchange(has_received_job_, true);
   // A dead node would remove the output of the retry that has replaced this run.
@@ -166,6 +167,7 @@ void JobRunner::start_job(Run& run, const wire::StartJobT& announcement) {
   if (run.phase >= Phase::kStarting) return;
   run.phase = Phase::kStarting;
   run.has_started_ranks = true;
+  if (run.job.spec.is_detached) start_attempt_timer(run);
   // A child may have started first, through the SpawnShortcut.
   tree_.reducer.retire_vote(get_job_vote_key(run.job.id), kFrameType<wire::JobPrepared>);
   start_span(run);
@@ -257,10 +259,17 @@ void JobRunner::abort_unnotified_ranks(Run& run, uint64_t dead_ranks_epoch) {
   run.notification_timer.start(kMpiGracePeriod, [this, &run] { kill_ranks(run); });
 }
 
-// Runs at the time limit or at EndJob, whichever is first. After a pause of this process, exits may
+void JobRunner::start_attempt_timer(Run& run) {
+  if (run.job.spec.attempt_time_limit_ms == 0) return;
+  run.attempt_limit_timer.start(std::chrono::milliseconds(run.job.spec.attempt_time_limit_ms),
+                                [this, &run] { record_running_ranks(run); });
+}
+
+// Runs at a time limit or at EndJob, whichever is first. After a pause of this process, exits may
 // not have been handled yet.
 void JobRunner::record_running_ranks(Run& run) {
   run.time_limit_timer.cancel();
+  run.attempt_limit_timer.cancel();
   if (run.has_started_ranks) host_->poll_ranks(run.job.id, {});
   run.usage.has_unsuccessful_node |= !std::ranges::all_of(
       (run.job.local_ranks - run.job.exited_local_ranks).to_vector(), [&](Rank rank) {
@@ -276,7 +285,10 @@ void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {
     return;
   }
   // The stop of a tree spares the result of a detached job whose ranks have all exited.
-  if (run.time_limit_timer.is_pending() || run.job.spec.is_detached) record_running_ranks(run);
+  if (run.time_limit_timer.is_pending() || run.attempt_limit_timer.is_pending() ||
+      run.job.spec.is_detached) {
+    record_running_ranks(run);
+  }
   if (run.phase < Phase::kStarting) {
     on_job_drained(run.job.id);
     return;

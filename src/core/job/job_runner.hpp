@@ -78,6 +78,7 @@ class JobRunner : public RankEvents {
           finish_reporter(tree, job),
           notification_timer(tree.mesh.get_scheduler()),
           time_limit_timer(tree.mesh.get_scheduler()),
+          attempt_limit_timer(tree.mesh.get_scheduler()),
           kill_timer(tree.mesh.get_scheduler()) {}
 
     const Job& job;
@@ -96,7 +97,8 @@ class JobRunner : public RankEvents {
     EventReporter events;
     FinishReporter finish_reporter;
     Timer notification_timer;
-    Timer time_limit_timer;  // counts from the arrival of the JobSpec
+    Timer time_limit_timer;     // counts from the arrival of the JobSpec
+    Timer attempt_limit_timer;  // likewise, or from the StartJob of a detached job
     Timer kill_timer;
   };
 
@@ -114,6 +116,7 @@ class JobRunner : public RankEvents {
   void defer_end(Run& run, const wire::DeferEndT& announcement);
   void schedule_notification_check(Run& run);
   void abort_unnotified_ranks(Run& run, uint64_t dead_ranks_epoch);
+  void start_attempt_timer(Run& run);
   void record_running_ranks(Run& run);
   void end_job(Run& run, const wire::EndJobT& announcement);
   void kill_ranks(Run& run);

@@ -54,8 +54,7 @@ void JobOutcomes::interrupt_job(wire::AbortJobT request) {
   QueuedJob* job = context_.jobs.find_job(request.job_id);
   if (job == nullptr || !job->run_map) return;
   request.job_id = job->get_run_id();
-  job->is_withdrawn |= context_.root->jobs.get_phase_name(request.job_id) == "preparing";
-  context_.root->jobs.abort_job(request);
+  context_.root->jobs.withdraw_job(request);
 }
 
 void JobOutcomes::discard_output(JobId job_id, bool is_blocked) const {
@@ -131,11 +130,8 @@ void JobOutcomes::end_run(QueuedJob& job, wire::JobFinishedT result) {
   }
   context_.schedule_admission();
 
-  // A run that was waiting for the queue store is no attempt, whether a node or its time has ended.
-  if (std::exchange(job.is_start_delayed, false) && !result.reason.starts_with(kTimeLimitReason)) {
-    job.is_withdrawn = true;
-  }
-  if (std::exchange(job.is_withdrawn, false) && !job.entry.is_cancelled) {
+  if (std::exchange(result.is_start_withheld, false) && !job.entry.is_cancelled &&
+      !result.reason.starts_with(kTimeLimitReason)) {
     job.entry.start_time_ms = 0;
     requeue_job(job);
     return;

@@ -9,8 +9,6 @@ using std::chrono::milliseconds;
 
 namespace {
 
-constexpr milliseconds kStartDelayCheckInterval{100};
-
 template <typename Message>
 bool replace_job_id(Frame& frame, const wire::JobEntryT& entry) {
   auto message = unpack_header<Message>(frame);
@@ -73,6 +71,7 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
 }
 
 // After a power loss, a job whose ranks have started must not count as one that never ran.
+// The wait has no limit, so a drain during it revises the choice of nodes.
 void JobQueue::run_after_stored_start(JobId run_id, std::function<void()> task) {
   const QueuedJob* job = context_.jobs.find_running_job(run_id);
   if (job == nullptr || !context_.get_options(*job).is_detached) {
@@ -80,30 +79,19 @@ void JobQueue::run_after_stored_start(JobId run_id, std::function<void()> task) 
     return;
   }
   context_.recorder.run_after_store([this, run_id, task = std::move(task)] {
-    QueuedJob* held_job = context_.jobs.find_running_job(run_id);
-    if (held_job == nullptr || !held_job->is_start_delayed) {
+    const QueuedJob* held_job = context_.jobs.find_running_job(run_id);
+    if (held_job == nullptr || !held_job->run_map ||
+        context_.root->jobs.get_phase_name(run_id) != "preparing") {
+      return;
+    }
+    if ((held_job->run_map->get_all_nodes() & context_.pool->get_drained_nodes()).empty()) {
       task();
-    } else if (held_job->entry.spec->attempt_time_limit_ms != 0) {
-      // The nodes count an attempt's time from its preparation, so a new run must replace it.
+    } else {
       outcomes_.interrupt_job({.job_id = held_job->entry.job_id,
                                .exit_status = kLaunchFailureStatus,
-                               .reason = "the queue store has delayed the start"});
-    } else if (context_.root->jobs.get_phase_name(run_id) == "preparing") {
-      held_job->is_start_delayed = false;
-      task();
+                               .reason = "one of its nodes was drained before the start"});
     }
   });
-  check_start_delay(run_id);
-}
-
-// A store that is only slow must not restart the run, which would then never start.
-void JobQueue::check_start_delay(JobId run_id) {
-  QueuedJob* job = context_.jobs.find_running_job(run_id);
-  if (job == nullptr || context_.root->jobs.get_phase_name(run_id) != "preparing") return;
-  job->is_start_delayed = context_.recorder.is_failing();
-  if (job->is_start_delayed) return;
-  job->start_delay_timer.start(kStartDelayCheckInterval,
-                               [this, run_id] { check_start_delay(run_id); });
 }
 
 ChildAdmission::Ports JobQueue::make_child_ports() {
@@ -215,7 +203,7 @@ void JobQueue::attach_resident_tree(Root& root, std::vector<uint32_t> slot_count
         entry, context_.ledger.get_age(entry.job_id) + milliseconds(entry.previous_age_ms));
     if (auto run = root.jobs.get_records().find_recorded_run(job.get_run_id())) {
       entry.start_time_ms = context_.ports.get_wall_time_ms() - run->age / milliseconds(1);
-      starter_.add_run(job, std::move(run->map), run->age);
+      starter_.add_run(job, std::move(run->map), run->attempt_age);
     } else {
       outcomes_.wait_for_lease(job);
     }
@@ -373,9 +361,11 @@ void JobQueue::observe_run_frame(JobId run_id, const Frame& frame) {
       context_.ports.on_run_terminated();
     }
   } else if (const auto* phase = get_header<wire::PhaseEnded>(frame)) {
-    const QueuedJob* job = context_.jobs.find_running_job(run_id);
+    QueuedJob* job = context_.jobs.find_running_job(run_id);
     if (phase->phase() != wire::Phase::Prepared || job == nullptr || !job->run_map) return;
     context_.rank_limits.complete_preparation(run_id, job->run_map->get_all_nodes());
+    // The time of a detached job's attempt counts from now.
+    if (context_.get_options(*job).is_detached) signals_.schedule_warning_signal(*job, {});
     // The suspension began while the run was preparing. A node stops each rank as it starts.
     if (signals_.is_suspended(*job)) {
       signals_.signal_job({.job_id = job->entry.job_id, .signal_number = SIGSTOP});

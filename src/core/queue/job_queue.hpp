@@ -95,7 +95,6 @@ class JobQueue {
  private:
   void attach_root(Root& root, std::vector<uint32_t> slot_counts);
   void run_after_stored_start(JobId run_id, std::function<void()> task);
-  void check_start_delay(JobId run_id);
   ChildAdmission::Ports make_child_ports();
   // Ends the attempts that an earlier tree has left, and the jobs whose dependencies have failed.
   void resolve_loaded_jobs();

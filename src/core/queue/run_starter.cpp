@@ -34,7 +34,6 @@ void RunStarter::set_run_time_limit(const QueuedJob& job, wire::JobSpecT& spec) 
   if (spec.time_limit_ms != 0 && spec.time_limit_ms <= spec.attempt_time_limit_ms) {
     spec.attempt_time_limit_ms = 0;
   }
-  if (spec.attempt_time_limit_ms != 0) spec.time_limit_ms = spec.attempt_time_limit_ms;
 }
 
 void RunStarter::start_run(QueuedJob& job, std::vector<wire::MapBlock> blocks) {
@@ -77,7 +76,7 @@ void RunStarter::start_run(QueuedJob& job, std::vector<wire::MapBlock> blocks) {
                                      (is_first_cold_run ? tree_launch_duration_ : Duration()));
 }
 
-void RunStarter::add_run(QueuedJob& job, JobMap map, Duration age) {
+void RunStarter::add_run(QueuedJob& job, JobMap map, Duration attempt_age) {
   context_.jobs.dequeue_job(job);
   context_.jobs.running_jobs.emplace(job.get_run_id(), &job);
   ++context_.jobs.run_counts[job.entry.submission_id];
@@ -86,7 +85,7 @@ void RunStarter::add_run(QueuedJob& job, JobMap map, Duration age) {
   if (job.entry.spec->reserves_slots) open_reservation(job);
   job.has_freed_slots = false;
   job.input_progress.reset();
-  signals_.schedule_warning_signal(job, age);
+  signals_.schedule_warning_signal(job, attempt_age);
 }
 
 void RunStarter::open_reservation(QueuedJob& job) {

@@ -13,7 +13,7 @@ class RunStarter {
 
   std::vector<std::string> make_run_environment(const QueuedJob& job) const;
   void start_run(QueuedJob& job, std::vector<wire::MapBlock> blocks);
-  void add_run(QueuedJob& job, JobMap map, Duration age = {});
+  void add_run(QueuedJob& job, JobMap map, Duration attempt_age = {});
   // Of a cold launch. It counts against the launch timeout of each job's first run.
   void set_tree_launch_duration(Duration duration) { tree_launch_duration_ = duration; }
 

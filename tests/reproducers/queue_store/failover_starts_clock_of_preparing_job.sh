@@ -1,7 +1,6 @@
 #!/bin/bash
 # A job of one node waits in `preparing` for a read-only store when the root crashes. The successor counts it as started, so its
 # --attempt-time-limit fails it with 124 before any rank has run. CONTROL=1 omits the crash.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/namespaces.sh"
 mkdir disk && mount -t tmpfs -o size=1m tmpfs disk || exit 2
 tree=(--tree disk/a.tree)

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The store's file system hangs while a job waits in `preparing`, and its node dies. It fails with 125, although it has started
 # no rank and other nodes are free. CONTROL=1 kills a node that the job does not have.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/namespaces.sh"
 mkdir disk && truncate -s 16M disk.img && mkfs.ext4 -q disk.img && mount -o loop disk.img disk || exit 2
 trap 'fsfreeze --unfreeze "$WORK/disk" 2>/dev/null' EXIT

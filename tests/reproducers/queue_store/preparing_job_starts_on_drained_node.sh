@@ -1,7 +1,6 @@
 #!/bin/bash
 # A job waits in `preparing` for a read-only store, and its node is drained meanwhile. After the repair it starts on that node,
 # although another is free. CONTROL=1 keeps that node drained throughout.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/namespaces.sh"
 mkdir disk && mount -t tmpfs -o size=1m tmpfs disk || exit 2
 tree=(--tree disk/a.tree)

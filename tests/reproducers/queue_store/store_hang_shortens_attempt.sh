@@ -1,7 +1,6 @@
 #!/bin/bash
 # The store's file system hangs for 5 s while a job waits in `preparing`. That time counts against its --attempt-time-limit
 # of 6 s, so a program of 3 s fails with 124. CONTROL=1 omits the hang.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/namespaces.sh"
 mkdir disk && truncate -s 16M disk.img && mkfs.ext4 -q disk.img && mount -o loop disk.img disk || exit 2
 trap 'fsfreeze --unfreeze "$WORK/disk" 2>/dev/null' EXIT

@@ -47,6 +47,14 @@ def test_start_waits_for_the_store_beyond_a_timeout(tree, option):
     assert tree.read_events("store_recovered")
 
 
+def test_warning_signal_counts_from_the_delayed_start(tree):
+    """The signal is due 2 s after the start, and would kill the job if the wait counted."""
+    job_id = hold_job(tree, "--attempt-time-limit", "60s", "--signal", "USR1@58s")
+    time.sleep(2.5)
+    set_root_writes(tree, True)
+    tree.run_command("wait", job_id).assert_success()
+
+
 def test_job_that_waits_for_the_store_survives_a_stop(tree):
     job_id = hold_job(tree)
     tree.run_command("stop", "--keep-queue").assert_success()

@@ -45,8 +45,6 @@ class QueueRecorder {
   // As in QueueWriterSet.
   QueueWriterSet::WriterId add_writer(std::string name, QueueWriterSet::WriteFunction write_update);
   void remove_writer(QueueWriterSet::WriterId id) { writers_.remove_writer(id); }
-  // No writer has succeeded since all have failed, or the current write hangs.
-  bool is_failing() const { return retry_interval_ != Duration() || writers_.is_hanging(); }
   std::string describe_failure() const { return writers_.describe_failure(); }
 
  private:

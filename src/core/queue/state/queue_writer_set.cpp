@@ -48,7 +48,6 @@ uint64_t QueueWriterSet::load_store_identity() const {
 
 void QueueWriterSet::write_update(QueueUpdate update, OutcomeHandler on_outcome) {
   on_outcome_ = std::move(on_outcome);
-  if (!write_time_) write_time_ = scheduler_.get_time();
   if (!current_id_ && update.is_snapshot) current_id_ = find_ready_writer();
   if (!current_id_) {
     replace_writer();
@@ -88,7 +87,6 @@ void QueueWriterSet::handle_result(WriterId id, const QueueWriteResult& result) 
   }
   timeout_timer_.cancel();
   timeout_count_ = 0;
-  write_time_.reset();
   for (auto& [other_id, other] : writers_) {
     other.failure.clear();
     other.was_tried = false;

@@ -34,15 +34,10 @@ class QueueWriterSet {
   void remove_writer(WriterId id);
   // One update at a time. on_outcome may run inline.
   void write_update(QueueUpdate update, OutcomeHandler on_outcome);
-  bool is_hanging() const {
-    return write_time_ && scheduler_.get_time() - *write_time_ > kHangTime;
-  }
   // Why the store lacks changes; empty while it works.
   std::string describe_failure() const;
 
  private:
-  static constexpr std::chrono::seconds kHangTime{30};
-
   struct Writer {
     std::string name;
     WriteFunction write_update;
@@ -67,9 +62,8 @@ class QueueWriterSet {
   std::optional<WriterId> current_id_;
   WriterId last_id_ = 0;  // the writer of file_number_
   uint64_t file_number_ = 0;
-  OutcomeHandler on_outcome_;            // of the current writer's update
-  uint32_t timeout_count_ = 0;           // since the last success
-  std::optional<TimePoint> write_time_;  // of the first update since the last success
+  OutcomeHandler on_outcome_;   // of the current writer's update
+  uint32_t timeout_count_ = 0;  // since the last success
   bool has_logged_failure_ = false;
   Timer timeout_timer_;
 };

@@ -30,7 +30,6 @@ struct QueuedJob {
         shape(JobMap::from_blocks(entry.spec->map).value_or(JobMap{})),
         time_limit_timer(scheduler),
         warning_timer(scheduler),
-        start_delay_timer(scheduler),
         lease_timer(scheduler),
         slot_timer(scheduler) {}
 
@@ -47,9 +46,6 @@ struct QueuedJob {
   bool is_pinned = false;  // to the nodes of `shape`
   bool needs_drained_node = false;
   std::optional<TimePoint> refusal_time;  // while the live nodes are too few for it
-  bool is_withdrawn = false;              // its run was interrupted before any rank started
-  bool is_start_delayed =
-      false;  // no rank of its run has started, because the queue store has failed
   bool is_warning_due = false;
   int32_t priority = 0;
   bool lacks_resources = false;      // a node of its last run can never hold its ranks
@@ -60,7 +56,6 @@ struct QueuedJob {
   std::optional<InputProgress> input_progress;  // of the run, from its first report
   Timer time_limit_timer;
   Timer warning_timer;
-  Timer start_delay_timer;
   Timer lease_timer;
   Timer slot_timer;  // while a failed run keeps its slots for its retry
 };

@@ -82,7 +82,7 @@ std::optional<std::string> find_sign_of_life(const std::string& tree_path, const
       return fmt::format("{} lacks the addresses of {}", get_live_nodes_path(tree_path),
                          describe_nodes(unlisted_nodes, queue.hosts));
     }
-    if (error.state == TreeLostError::State::kGone) return std::nullopt;
+    if (error.is_refused_or_gone()) return std::nullopt;
     if (!error.unrefused_nodes.empty()) {
       return fmt::format("its daemons on {} have not refused a connection within {} s",
                          describe_nodes(error.unrefused_nodes, queue.hosts), kProbeTimeout.count());

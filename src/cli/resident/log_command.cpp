@@ -87,6 +87,7 @@ void follow_tree(const std::string& tree_path, bool is_json) {
   EventFilter filter;
   for (uint64_t poll_count = 0;; ++poll_count, wait_for_next_poll()) {
     bool has_ended = false;
+    std::optional<std::string> failure;
     std::string content;
     bool is_complete = false;
     if (poll_count % kPollsPerRootRequest == 0) {
@@ -99,7 +100,8 @@ void follow_tree(const std::string& tree_path, bool is_json) {
         has_ended = !holds_tree(tree_path, incarnation);
         if (!has_ended) content = root_tail.read_new_content() + '\n';
       } catch (const TreeLostError& error) {
-        has_ended = error.state == TreeLostError::State::kGone;
+        has_ended = error.is_refused_or_gone();
+        if (error.state == TreeLostError::State::kRefused) failure = error.what();
         is_complete = false;
       } catch (const VersionMismatchError&) {
         throw;
@@ -109,6 +111,7 @@ void follow_tree(const std::string& tree_path, bool is_json) {
     }
     content += file_tail.read_new_content();
     print_events(filter.select_new_lines(content), is_json);
+    if (failure) throw std::runtime_error(*failure);
     if (has_ended) return;
     if (is_complete) filter.forget_other_lines(content);
   }

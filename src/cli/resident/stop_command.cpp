@@ -171,8 +171,12 @@ int execute_stop_command(const std::string& tree_path, bool keeps_queue) {
                       "is now {}; stop that one if the silent hosts are still running",
                       error.what(), new_path));
     }
-    if (!error.is_stop_confirmed) ensure_tree_end(file_path, tree);
-    print_diagnostic("banyan: {}\n", error.what());
+    if (error.state == TreeLostError::State::kRefused) {
+      ensure_tree_end(file_path, tree);
+      print_diagnostic("banyan: the tree of {} is not running\n", file_path);
+    } else {
+      print_diagnostic("banyan: {}\n", error.what());
+    }
     // `start --resume` must then ask the added nodes too.
     if (!error.is_stop_confirmed) removed_paths.pop_back();
   }

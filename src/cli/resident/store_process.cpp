@@ -110,7 +110,7 @@ int run_store_process(const TreeFile& tree, const QueueOwner& owner) {
     } catch (const TreeLostError& error) {
       // A firewall may have sent the refusals, and this tree depends on the process.
       const bool may_be_needed = has_written && !error.is_stop_confirmed;
-      if (error.state == TreeLostError::State::kGone && !may_be_needed) return 0;
+      if (error.is_refused_or_gone() && !may_be_needed) return 0;
     }
     std::this_thread::sleep_for(kSearchInterval);
     if (has_lost_queue(find_tree_path(), tree, owner)) return 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/resident/live_nodes_file.hpp"
+#include "cli/resident/tree_end.hpp"
 #include "core/base/version.hpp"
 #include "os/io/liveness_lock.hpp"
 
@@ -81,6 +82,13 @@ void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callba
           fmt::format("cannot reach the tree of {}, but its root still holds a lock on that file; "
                       "a firewall may reject this host's connections: {}",
                       path, failure->detail));
+    }
+    if (!failure->is_stop_confirmed && !is_tree_end_proven(tree_path_, tree_)) {
+      throw TreeLostError(
+          TreeLostError::State::kRefused,
+          fmt::format("the tree of {} has ended, or a firewall rejects this host's connections: {}",
+                      tree_path_, failure->detail),
+          *failure);
     }
     throw TreeLostError(
         TreeLostError::State::kGone,

@@ -13,7 +13,8 @@ namespace banyan::cli {
 class TreeLostError : public std::runtime_error {
  public:
   enum class State : uint8_t {
-    kGone,        // every node has refused the connection
+    kGone,        // the stop is confirmed, or is_tree_end_proven is true after the refusals
+    kRefused,     // every node has refused the connection, which a firewall does too
     kPartlyGone,  // some processes have refused it, and the others are silent
     kUnknown,
   };
@@ -24,6 +25,8 @@ class TreeLostError : public std::runtime_error {
         state(state),
         is_stop_confirmed(failure.is_stop_confirmed),
         unrefused_nodes(failure.unrefused_nodes) {}
+
+  bool is_refused_or_gone() const { return state == State::kGone || state == State::kRefused; }
 
   State state;
   // As in RootConnection::Failure.

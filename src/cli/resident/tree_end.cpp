@@ -16,31 +16,21 @@ namespace {
 
 constexpr std::chrono::milliseconds kKillDuration{500};
 
-// Returns false if the store is not the tree's, or cannot be written.
-bool end_tree_through_store(const std::string& tree_path, const TreeFile& tree) {
-  try {
-    const QueueDirectory directory(tree_path);
-    const QueueOwner last_owner = directory.find_owner();
-    const auto is_tree = [&](const QueueOwner& owner) {
-      return parse_tree_file(directory.read_tree_file(owner)).root.incarnation ==
-             tree.root.incarnation;
-    };
-    for (QueueOwner owner = last_owner; owner.generation != 0; --owner.generation) {
-      if (!is_tree(owner)) continue;
-      if (owner.generation != last_owner.generation || directory.is_stopped(owner)) return true;
-      directory.claim_queue(owner);
-      wait_for_claimed_tree();
-      return true;
+// The tree does not see a copy of its store. Returns nullopt if the original is not the tree's, or
+// cannot be read.
+std::optional<QueueOwner> find_tree_owner(const QueueDirectory& original,
+                                          const TreeFile& tree) try {
+  for (QueueOwner owner = original.find_owner(); owner.generation != 0; --owner.generation) {
+    if (parse_tree_file(original.read_tree_file(owner)).root.incarnation == tree.root.incarnation) {
+      return owner;
     }
-    return false;
-  } catch (const std::runtime_error&) {
-    return false;
   }
+  return std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
 }
 
-}  // namespace
-
-void ensure_tree_end(const std::string& tree_path, const TreeFile& tree) {
+bool has_only_local_processes(const std::string& tree_path, const TreeFile& tree) {
   const std::vector<net::InterfaceAddress> interfaces = net::list_interface_addresses();
   const auto is_on_this_host = [&](const NodeEntry& entry) {
     return std::ranges::any_of(net::get_addresses(entry.endpoint), [&](const auto& address) {
@@ -51,17 +41,32 @@ void ensure_tree_end(const std::string& tree_path, const TreeFile& tree) {
   std::vector<NodeEntry> entries = load_live_nodes(tree_path, tree);
   std::erase_if(entries, [](const NodeEntry& entry) { return entry.endpoint.addresses.empty(); });
   entries.push_back(tree.root);
-  if (std::ranges::all_of(entries, is_on_this_host)) return;
-  // The tree does not see a copy of its store. Its own hosts must admit each other.
-  if (end_tree_through_store(tree.original_path, tree) ||
-      std::ranges::any_of(entries, is_on_this_host)) {
-    return;
-  }
-  throw std::runtime_error(
-      fmt::format("every process of the tree of {} refuses this host's connections, which a "
-                  "firewall may have caused; run the command on a host of the tree, or remove the "
-                  "file if the tree has ended",
-                  tree_path));
+  return std::ranges::all_of(entries, is_on_this_host);
+}
+
+}  // namespace
+
+bool is_tree_end_proven(const std::string& tree_path, const TreeFile& tree) try {
+  if (has_only_local_processes(tree_path, tree)) return true;
+  const QueueDirectory original(tree.original_path);
+  const std::optional<QueueOwner> owner = find_tree_owner(original, tree);
+  return owner && (original.is_superseded(*owner) || original.is_stopped(*owner));
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+void ensure_tree_end(const std::string& tree_path, const TreeFile& tree) try {
+  const QueueDirectory original(tree.original_path);
+  const std::optional<QueueOwner> owner = find_tree_owner(original, tree);
+  if (!owner) throw std::runtime_error("this host has no access to it");
+  original.claim_queue(*owner);
+  wait_for_claimed_tree();
+} catch (const std::runtime_error& error) {
+  throw std::runtime_error(fmt::format(
+      "every process of the tree of {} refuses this host's connections, which a firewall may have "
+      "caused, and its queue store cannot be claimed: {}. Run the command on a host that can write "
+      "the store, or remove the file if the tree has ended",
+      tree_path, error.what()));
 }
 
 void wait_for_claimed_tree() {

@@ -40,12 +40,16 @@ Submitter::Submitter(Scheduler& scheduler, RootConnection& connection, wire::Sub
       receipt_timer_(scheduler) {
   const auto on_failed = [this](const RootConnection::Failure& failure) {
     const std::string& host = connection_.get_description().root_host;
-    fail_jobs(failure.is_tree_gone
-                  ? fmt::format("the root daemon on {} and all nodes have terminated", host)
-                  : fmt::format("the root daemon on {} was silent for {} s, and no other answered",
-                                host, client_timing::kClientTimeout.count()),
-              /*may_jobs_continue=*/options_.is_detached ||
-                  (!failure.is_tree_gone && connection_.get_description().queue_id != 0));
+    const bool may_be_hidden =
+        !failure.is_stop_confirmed && connection_.get_description().queue_id != 0;
+    fail_jobs(
+        failure.is_tree_gone
+            ? fmt::format("the root daemon on {} and all nodes have terminated{}", host,
+                          may_be_hidden ? ", or a firewall rejects this host's connections" : "")
+            : fmt::format("the root daemon on {} was silent for {} s, and no other answered", host,
+                          client_timing::kClientTimeout.count()),
+        /*may_jobs_continue=*/options_.is_detached ||
+            (!failure.is_tree_gone && connection_.get_description().queue_id != 0));
   };
   connection.set_callbacks({.on_connected = [this] { open_session(); },
                             .on_frame = [this](const Frame& frame) { handle_frame(frame); },

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A second login host rejects its own connections to the tree. With a copy of the tree file and no access to the original,
 # `status` there says that the tree is not running. CONTROL=1 omits the firewall.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/resident_tree.sh"
 create_hosts 1
 mkdir disk && mount -t tmpfs tmpfs disk || exit 2  # only on the launch host

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A host of the tree has no access to the queue store, and rejects its own connections. `stop` there returns 0, although
 # the tree still runs. CONTROL=1 omits the firewall.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/resident_tree.sh"
 create_hosts 3; start_agents
 mkdir disk && mount -t tmpfs tmpfs disk || exit 2  # only on the launch host

@@ -126,11 +126,14 @@ HostList read_host_list_or_file(const std::string& text) {
 
 HostList set_host_aliases(HostList hosts, const std::string& launch_host) {
   std::erase_if(hosts, [](const Host& host) { return host.is_alias; });
-  const std::vector<std::string> aliases{launch_host, "localhost", "127.0.0.1", "::1"};
+  std::vector<std::string> aliases{launch_host, "localhost", "127.0.0.1", "::1"};
   if (std::ranges::any_of(aliases,
                           [&](const std::string& name) { return contains_host(hosts, name); })) {
-    for (const std::string& name : aliases) hosts.push_back({.name = name, .is_alias = true});
+    aliases.emplace_back(kAnyLoopbackHost);
+  } else if (std::ranges::none_of(hosts, is_loopback_host, &Host::name)) {
+    return hosts;
   }
+  for (const std::string& name : aliases) hosts.push_back({.name = name, .is_alias = true});
   return hosts;
 }
 
@@ -141,8 +144,9 @@ HostList read_excluded_hosts(const std::string& text) {
 }
 
 bool contains_host(const HostList& hosts, std::string_view entry) {
-  return std::ranges::any_of(hosts,
-                             [&](const Host& host) { return is_same_host(host.name, entry); });
+  return std::ranges::any_of(hosts, [&](const Host& host) {
+    return host.name == kAnyLoopbackHost ? is_loopback_host(entry) : is_same_host(host.name, entry);
+  });
 }
 
 }  // namespace banyan::cli

@@ -16,6 +16,7 @@ class HostIndex {
     for (uint32_t node = 0; node < hosts.size(); ++node) {
       const std::string name = get_host_name(hosts[node]);
       nodes_by_name_[name].insert(node);
+      if (is_loopback_host(name)) nodes_by_name_[std::string(kAnyLoopbackHost)].insert(node);
       if (const auto short_name = get_short_host_name(name); short_name != name) {
         nodes_by_short_name_[std::string(short_name)].insert(node);
       }

@@ -36,6 +36,9 @@ inline bool is_same_host(std::string_view entry, std::string_view other_entry) {
   return other == name || other == get_short_host_name(name) || get_short_host_name(other) == name;
 }
 
+// In a list that selects hosts, it stands for all those for which is_loopback_host is true.
+inline constexpr std::string_view kAnyLoopbackHost = "127.*";
+
 // Whether `entry` means the host on which it is resolved.
 inline bool is_loopback_host(std::string_view entry) {
   const std::string name = get_host_name(entry);

@@ -6,8 +6,8 @@ partitioned MI300 has several ROCm devices per PCI device. An Intel tile and its
 **Cause.** `banyan-hwloc` listed PCI devices in the order of the bus.
 
 **Fix.** With several models it asks `libcuda` for the default order. It takes AMD's devices from the kernel's KFD topology, as
-ROCm does. A whole Intel GPU reserves four tiles. Only mocks have checked these. Still open: with Level Zero's `FLAT` hierarchy an
-index is a tile, and the daemon does not know how many a GPU has.
+ROCm does. A whole Intel GPU reserves four tiles. Only mocks have checked these. Level Zero's `FLAT` hierarchy
+had [a later fix](flat-index-reserves-another-gpu.md).
 
 **Test.** `test_index_names_the_gpu_that_cuda_gives_it`, `test_each_partition_of_an_amd_gpu_is_a_gpu` and
 `test_intel_tile_and_its_gpu_exclude_each_other`.

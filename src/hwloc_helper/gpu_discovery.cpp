@@ -2,9 +2,11 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <glob.h>
 #include <hwloc.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdio>
 #include <cstdlib>
@@ -31,11 +33,12 @@ struct Gpu {
   hwloc_obj_t device = nullptr;  // may stay so
   std::string address;           // empty: that of `device`
   int default_index = -1;
+  size_t tile_count = 1;
 };
 
 void print_gpu(hwloc_topology_t topology, const Gpu& gpu) {
-  std::printf("%s %s %d ", gpu.variable_name, gpu.uuid.empty() ? "-" : gpu.uuid.c_str(),
-              gpu.default_index);
+  std::printf("%s %s %d %zu ", gpu.variable_name, gpu.uuid.empty() ? "-" : gpu.uuid.c_str(),
+              gpu.default_index, gpu.tile_count);
   if (gpu.address.empty() && gpu.device != nullptr) {
     const auto& pci = gpu.device->attr->pcidev;
     std::printf("%x:%x:%x:%x", unsigned{pci.domain}, unsigned{pci.bus}, unsigned{pci.dev},
@@ -167,6 +170,23 @@ bool can_open_render_node(hwloc_obj_t device) {
   return false;
 }
 
+// A topology from hwloc's Level Zero backend has the count. Otherwise the kernel's driver, xe or
+// i915, has a directory per tile.
+size_t count_tiles(hwloc_obj_t device) {
+  size_t count = std::strtoul(find_attribute(device, "LevelZeroSubdevices").c_str(), nullptr, 10);
+  const auto& pci = device->attr->pcidev;
+  const std::string pattern = "/sys/bus/pci/devices/" + format_hexadecimal(pci.domain, 4) + ':' +
+                              format_hexadecimal(pci.bus, 2) + ':' +
+                              format_hexadecimal(pci.dev, 2) + '.' +
+                              format_hexadecimal(pci.func, 1) + "/{tile,drm/card*/gt/gt}[0-9]";
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread changes the environment or the locale
+  if (glob_t paths{}; count == 0 && ::glob(pattern.c_str(), GLOB_BRACE, nullptr, &paths) == 0) {
+    count = paths.gl_pathc;
+    ::globfree(&paths);
+  }
+  return std::max<size_t>(count, 1);
+}
+
 void print_pci_gpu(hwloc_topology_t topology, hwloc_obj_t device, bool is_real) {
   constexpr unsigned kNvidiaVendor = 0x10de;
   constexpr unsigned kAmdVendor = 0x1002;
@@ -183,7 +203,9 @@ void print_pci_gpu(hwloc_topology_t topology, hwloc_obj_t device, bool is_real) 
     const std::string uuid = find_attribute(device, "AMDUUID");
     print_gpu(topology, {kRocmVariable, uuid.empty() ? "" : "GPU-" + uuid, device});
   } else if (vendor == kIntelVendor && device->attr->pcidev.bus != 0) {  // 0: integrated graphics
-    print_gpu(topology, {"ZE_AFFINITY_MASK", "", device});
+    print_gpu(
+        topology,
+        {.variable_name = "ZE_AFFINITY_MASK", .device = device, .tile_count = count_tiles(device)});
   }
 }
 

@@ -89,7 +89,8 @@ GpuAssignment::GpuAssignment(const Job& job, std::span<const std::string> job_en
         {.binding = *program->gpu_binding,
          .lists = find_gpu_lists(*program, job_environment, job.spec.explicit_variable_names),
          .rocm_gpus = parse_gpu_list(get_value(kRocmListVariable)),
-         .has_pci_order = get_value("CUDA_DEVICE_ORDER") == "PCI_BUS_ID"});
+         .has_pci_order = get_value("CUDA_DEVICE_ORDER") == "PCI_BUS_ID",
+         .has_composite_hierarchy = get_value("ZE_FLAT_DEVICE_HIERARCHY") == "COMPOSITE"});
   }
 }
 
@@ -140,6 +141,11 @@ GpuCandidate GpuAssignment::identify_gpu(const Program& program, std::string ent
       std::from_chars(entry.data(), entry.data() + entry.size(), index).ec == std::errc() &&
       index < program.rocm_gpus.size()) {
     entry = program.rocm_gpus[index];
+  }
+  // The default for GPUs with several tiles is FLAT. A discovered list sets COMPOSITE.
+  if (name.starts_with("ZE_") && !program.has_composite_hierarchy &&
+      program.lists.front().order_variable.empty()) {
+    entry = convert_flat_index(list_gpu_devices(), entry);
   }
   const GpuDevice* device = find_gpu_device(list_gpu_devices(), name, entry, program.has_pci_order);
   if (device == nullptr) {

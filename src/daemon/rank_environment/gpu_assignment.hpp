@@ -36,6 +36,7 @@ class GpuAssignment {
     std::vector<GpuList> lists;
     std::vector<std::string> rocm_gpus;    // the entries of its ROCR_VISIBLE_DEVICES, if any
     bool has_pci_order = false;            // its CUDA_DEVICE_ORDER is PCI_BUS_ID
+    bool has_composite_hierarchy = false;  // of Level Zero
     std::vector<GpuCandidate> candidates;  // for the entries of `lists`
   };
   struct BoundRank {

@@ -20,7 +20,8 @@ std::vector<GpuDevice> discover_devices() {
     std::istringstream fields(line);
     GpuDevice device;
     int default_index = -1;
-    fields >> device.variable_name >> device.uuid >> default_index >> device.address;
+    fields >> device.variable_name >> device.uuid >> default_index >> device.tile_count >>
+        device.address;
     if (device.address == "-") device.address.clear();
     if (device.uuid == "-") device.uuid.clear();
     device.index = std::ranges::count(devices, device.variable_name, &GpuDevice::variable_name);
@@ -61,6 +62,19 @@ const GpuDevice* find_gpu_device(std::span<const GpuDevice> devices, std::string
                       std::to_string(has_pci_order ? candidate.index : candidate.default_index));
   });
   return device == devices.end() ? nullptr : &*device;
+}
+
+std::string convert_flat_index(std::span<const GpuDevice> devices, const std::string& entry) {
+  uint32_t flat_index = 0;
+  for (const GpuDevice& device : devices) {
+    if (!device.variable_name.starts_with("ZE_")) continue;
+    for (uint32_t tile = 0; tile < device.tile_count; ++tile) {
+      if (entry != std::to_string(flat_index++)) continue;
+      return device.tile_count == 1 ? std::to_string(device.index)
+                                    : fmt::format("{}.{}", device.index, tile);
+    }
+  }
+  return entry;
 }
 
 bool has_only_rocm_devices() {

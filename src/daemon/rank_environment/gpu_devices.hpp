@@ -15,8 +15,9 @@ struct GpuDevice {
   std::string variable_name;   // of its runtime's list
   uint32_t index = 0;          // among that runtime's GPUs; for CUDA, in the order of the PCI bus
   uint32_t default_index = 0;  // the same without CUDA_DEVICE_ORDER=PCI_BUS_ID
-  std::string uuid;            // empty if it is unknown
-  std::string address;         // unique on the machine; empty if it is unknown
+  uint32_t tile_count = 1;
+  std::string uuid;     // empty if it is unknown
+  std::string address;  // unique on the machine; empty if it is unknown
   IndexSet near_cpus;
 };
 
@@ -36,6 +37,10 @@ std::span<const GpuDevice> list_gpu_devices();
 // nullptr if it names none of `devices`.
 const GpuDevice* find_gpu_device(std::span<const GpuDevice> devices, std::string_view variable_name,
                                  std::string_view entry, bool has_pci_order);
+
+// In Level Zero's FLAT and COMBINED hierarchies, an index counts the tiles of all GPUs. Returns the
+// entry that names the same in the COMPOSITE one, or `entry` if it is no such index.
+std::string convert_flat_index(std::span<const GpuDevice> devices, const std::string& entry);
 
 // Whether the machine has AMD's GPUs and none of NVIDIA. Blocks and throws like list_gpu_devices.
 bool has_only_rocm_devices();

@@ -20,7 +20,7 @@ USE_GPUS = (
 HOLD_GPUS = ("sh", "-c", "touch started.$0; until [ -e end.$0 ]; do sleep 0.02; done")
 
 
-def write_topology(directory, pci_type, has_uuids=False):
+def write_topology(directory, pci_type, has_uuids=False, tile_count=0):
     """Two packages with one of CPUS and two GPUs each. Returns the variables that select it."""
 
     def format_sets(cpus, nodes):
@@ -33,10 +33,12 @@ def write_topology(directory, pci_type, has_uuids=False):
 
     def format_gpu(index):
         uuid = f'<info name="NVIDIAUUID" value="GPU-{index}abc"/>' if has_uuids else ""
+        tiles = f'<info name="LevelZeroSubdevices" value="{tile_count}"/>' if tile_count else ""
         return (
             f'<object type="PCIDev" pci_busid="0000:{index + 1:02x}:00.0" '
             f'pci_type="{pci_type} [0000:0000] 00">'
-            f'<object type="OSDev" name="gpu{index}" osdev_type="1">{uuid}</object></object>'
+            f'<object type="OSDev" name="gpu{index}" osdev_type="1">{uuid}{tiles}</object>'
+            "</object>"
         )
 
     packages = "".join(
@@ -223,16 +225,30 @@ def test_intel_tile_and_its_gpu_exclude_each_other(
     assert_second_launch_waits(banyan, prefix, tmp_path, *lists)
 
 
-@pytest.mark.known_issue
-@pytest.mark.xfail(reason="a known issue")
 def test_flat_index_names_a_tile_of_an_intel_gpu(banyan, prefix, tmp_path):
     """The topology's model has two tiles, so the flat index 1 is a part of GPU 0."""
-    variables = write_topology(tmp_path, INTEL)
+    variables = write_topology(tmp_path, INTEL, tile_count=2)
     lists = [
         variables | {"ZE_FLAT_DEVICE_HIERARCHY": hierarchy, "ZE_AFFINITY_MASK": mask}
         for hierarchy, mask in (("FLAT", "1"), ("COMPOSITE", "0"))
     ]
     assert_second_launch_waits(banyan, prefix, tmp_path, *lists)
+
+
+@pytest.mark.parametrize("tile_path", ["tile", "drm/card0/gt/gt"])
+def test_default_index_counts_the_tiles_in_sysfs(banyan, prefix, tmp_path, tile_path):
+    """The first two GPUs have two tiles each, in the layout of the driver xe or i915."""
+    script = f"""
+        mount -t tmpfs tmpfs /sys/bus/pci/devices
+        mkdir -p /sys/bus/pci/devices/0000:0{{1,2}}:00.0/{tile_path}{{0,1}}
+        exec "$@"
+    """
+    prefix = [*prefix, "unshare", "--mount", "bash", "-ec", script, "bash"]
+    variables = write_topology(tmp_path, INTEL)
+    tile_variables = {"ZE_FLAT_DEVICE_HIERARCHY": "COMPOSITE", "ZE_AFFINITY_MASK": "1.1"}
+    assert_second_launch_waits(
+        banyan, prefix, tmp_path, variables | {"ZE_AFFINITY_MASK": "3"}, variables | tile_variables
+    )
 
 
 @pytest.mark.parametrize(("order", "expected_digit"), [("FASTEST_FIRST", 1), ("PCI_BUS_ID", 0)])

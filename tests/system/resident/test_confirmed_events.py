@@ -1,5 +1,6 @@
 """A confirmed submission or result is in a synced log, or the command says that it is not."""
 
+import contextlib
 import json
 import resource
 import shutil
@@ -105,8 +106,11 @@ def test_stop_on_a_copy_reports_a_failed_append_to_the_original_log(banyan, tree
     fail_root_writes(tree)
     job_id = finish_unconfirmed_job(tree)
     copy_path = shutil.copy(tree.path, tree.directory / "copy")
-    (tree.directory / "tree.log").unlink()
-    (tree.directory / "tree.log").mkdir()
+    log_path = tree.directory / "tree.log"
+    while not log_path.is_dir():  # The root's next attempt to write creates the file again.
+        log_path.unlink()
+        with contextlib.suppress(FileExistsError):
+            log_path.mkdir()
     result = banyan.start_command(BANYAN, "stop", "--tree", copy_path).wait_for_exit()
     assert f"cannot write the event log {tree.path}.log" in result.assert_success().stderr
     assert f'"job_finished","job_id":"{job_id}"' in result.stderr

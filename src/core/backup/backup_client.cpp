@@ -3,9 +3,16 @@
 #include "core/backup/slice_frame.hpp"
 
 namespace banyan {
+namespace {
+
+// A group's offers wait for each other, because each round costs the backup's host several packets.
+constexpr Duration kMaxOfferDelay = std::chrono::milliseconds(100);
+
+}  // namespace
 
 BackupClient::Session::Session(BackupClient& client, const Job& job, NodeIndex self)
     : send_timer(client.scheduler_),
+      offer_timer(client.scheduler_),
       link(client.scheduler_, *client.transport_, *job.spec.backup,
            job.map.get_job_node_index(self),
            {.is_waiting = [this] { return is_waiting(); },
@@ -58,7 +65,6 @@ void BackupClient::remove_job(JobId job_id) {
                 [&](const auto& item) { return item.first.id.job_id == job_id; });
   session.monitored_job_ids.erase(job_id);
   session.link.set_monitored(!session.monitored_job_ids.empty());
-  send_offers(session);
 }
 
 void BackupClient::open_link(JobId job_id, uint32_t gateway_index) {
@@ -114,9 +120,8 @@ void BackupClient::start_upload(const FenceId& id, NodeIndex owner,
   contribution = {{slices.begin(), slices.end()},
                   static_cast<uint32_t>(slices.size()),
                   static_cast<uint32_t>(byte_count / slices.size())};
-  // Otherwise the offer shares a packet with others, at the backup's next answer.
-  const auto is_offered = [](const auto& entry) { return entry.second.is_offered; };
-  if (std::ranges::none_of(session.pending_uploads, is_offered)) send_offers(session);
+  session.offer_timer.start_unless_pending(kMaxOfferDelay,
+                                           [this, &session] { send_offers(session); });
 }
 
 void BackupClient::flush_offers(JobId job_id) {
@@ -144,7 +149,6 @@ void BackupClient::erase_uploads(const FenceId& id) {
     uploads->erase(uploads->lower_bound({id, 0}), uploads->upper_bound({id, kRootNode}));
   }
   update_behind(entry->second);
-  send_offers(session);
 }
 
 void BackupClient::request_records(const FenceId& id, NodeIndex owner, Rank rank) {
@@ -179,6 +183,7 @@ void BackupClient::queue_request(Session& session, const Request& request) {
 }
 
 void BackupClient::send_offers(Session& session) {
+  session.offer_timer.cancel();
   if (session.link.get_id() == 0) return;
   for (auto& [key, upload] : session.pending_uploads) {
     if (std::exchange(upload.is_offered, true)) continue;
@@ -223,7 +228,6 @@ void BackupClient::on_frame(LinkId link, const Frame& frame) {
 // A grant that a new link repeats is no progress: that link may again lose all large segments.
 void BackupClient::handle_grant(Session& session, const wire::BackupGrantT& grant) {
   const FenceId id = decode_fence_id(grant.id);
-  send_offers(session);
   const auto entry = session.pending_uploads.find({id, grant.slices.owner()});
   if (entry == session.pending_uploads.end()) return;
   Upload& upload = entry->second;
@@ -241,7 +245,6 @@ void BackupClient::handle_grant(Session& session, const wire::BackupGrantT& gran
 void BackupClient::handle_receipt(Session& session, const wire::BackupReceiptT& receipt) {
   const FenceId id = decode_fence_id(receipt.id);
   auto entry = session.pending_uploads.extract({id, receipt.owner});
-  send_offers(session);
   if (!entry) {
     session.link.record_progress();
     return;

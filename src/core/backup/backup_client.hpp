@@ -60,7 +60,7 @@ class BackupClient : private LinkHandler {
 
   // Ignores a repeated call.
   void start_upload(const FenceId& id, NodeIndex owner, std::span<const StoredSlice> slices);
-  // Offers the started uploads now, and not at the backup's next answer.
+  // Offers the started uploads now, and not after a wait for further ones.
   void flush_offers(JobId job_id);
   // An upload that has not started is pending.
   UploadState get_upload_state(const FenceId& id, const IndexSet& owners) const;
@@ -101,6 +101,7 @@ class BackupClient : private LinkHandler {
     std::map<Request, uint32_t> reply_counts;    // that are outstanding
     std::map<FenceId, wire::BackupRequestT> unsent_requests;
     Timer send_timer;
+    Timer offer_timer;
     BackupLink link;
   };
   struct JobState {

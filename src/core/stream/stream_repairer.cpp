@@ -106,6 +106,7 @@ void StreamRepairer::handle_contribution(NodeIndex owner) {
   awaited_owners_.erase(owner);
   unrequested_owners_.erase(owner);
   upload_contribution(owner);
+  backup_.flush_offers(plan_.id.job_id);
   if (requested_owner_ != owner) return;
   requested_owner_.reset();
   pull_next_contribution();

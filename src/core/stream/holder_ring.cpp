@@ -47,6 +47,7 @@ std::vector<NodeIndex> HolderRing::select_holders(NodeIndex owner) const {
     add_holder(holders, owner_position + get_holder_distance(index));
   }
   for (uint32_t& holder : holders) holder = nodes_[holder];
+  holders.front() = owner;
   return holders;
 }
 
@@ -88,12 +89,12 @@ void HolderRing::add_holder(std::vector<uint32_t>& positions, uint32_t preferred
   }
 }
 
-uint32_t HolderRing::get_max_holder_distance() const {
+uint32_t HolderRing::get_max_holder_distance(uint32_t outsider_count) const {
   uint32_t largest_gap = get_node_count();  // from the last holder to the owner
   for (uint32_t bit = 1; bit < kHolderCount; bit *= 2) {
     largest_gap -= get_step(bit);
   }
-  return std::max(largest_gap, get_step(1) + 1) / 2;
+  return (std::max(largest_gap, get_step(1) + 1) + outsider_count) / 2;
 }
 
 }  // namespace banyan

@@ -21,14 +21,15 @@ class HolderRing {
   // `nodes` has more than kHolderCount members.
   HolderRing(const NodeTable& table, const IndexSet& nodes);
 
-  // The first is `owner`. Holder i receives its copy from holder i & (i - 1).
+  // The first is `owner`. Holder i receives its copy from holder i & (i - 1). An owner outside
+  // the ring replaces the next node of the ring.
   std::vector<NodeIndex> select_holders(NodeIndex owner) const;
   // A superset of the owners whose holders include `node`.
   std::vector<NodeIndex> list_possible_owners(NodeIndex node) const;
 
   // The largest distance on the ring from any node to the nearest holder, unless holders have
-  // moved.
-  uint32_t get_max_holder_distance() const;
+  // moved. It counts outsider_count further nodes, which may be anywhere between those of the ring.
+  uint32_t get_max_holder_distance(uint32_t outsider_count = 0) const;
 
  private:
   uint32_t get_node_count() const { return static_cast<uint32_t>(nodes_.size()); }

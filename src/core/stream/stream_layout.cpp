@@ -75,20 +75,42 @@ IndexSet collect_gateways(const std::vector<NodeGroup>& groups) {
   return gateways;
 }
 
+// Empty unless the gateways stand for groups, whose copies are a notable part of the table, and the
+// others can easily replace these.
+IndexSet find_backup_gateways(const NodeTable& table, const IndexSet& nodes,
+                              const IndexSet& gateways, const Endpoint& backup_endpoint) {
+  if (backup_endpoint.addresses.empty() || gateways.size() == nodes.size()) return {};
+  const auto get_bits = [](const wire::IpAddress& address) {
+    return std::pair(address.high(), address.low());
+  };
+  IndexSet backup_gateways;
+  for (const NodeIndex gateway : gateways.to_vector()) {
+    if (!std::ranges::is_permutation(table.get_entry(gateway).endpoint.addresses,
+                                     backup_endpoint.addresses, {}, get_bits, get_bits)) {
+      continue;
+    }
+    backup_gateways.insert(gateway);
+    if (backup_gateways.size() * kMinGatewayCount >= gateways.size()) return {};
+  }
+  return backup_gateways;
+}
+
 }  // namespace
 
 StreamLayout::StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node,
-                           NodeIndex self)
-    : StreamLayout(table, nodes, ranks_per_node, self,
+                           NodeIndex self, const Endpoint& backup_endpoint)
+    : StreamLayout(table, nodes, ranks_per_node, self, backup_endpoint,
                    select_groups(table, nodes, ranks_per_node)) {}
 
 StreamLayout::StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node,
-                           NodeIndex self, const std::vector<NodeGroup>& groups)
+                           NodeIndex self, const Endpoint& backup_endpoint,
+                           const std::vector<NodeGroup>& groups)
     : nodes(nodes),
       ranks_per_node(ranks_per_node),
       gateways(collect_gateways(groups)),
-      ring(table, gateways),
-      routes(groups, self, ring.get_max_holder_distance()) {
+      backup_gateways(find_backup_gateways(table, nodes, gateways, backup_endpoint)),
+      ring(table, gateways - backup_gateways),
+      routes(groups, self, ring.get_max_holder_distance(backup_gateways.size())) {
   if (!gateways.contains(self)) {
     copy_peers.insert(routes.find_gateway(self));
     return;
@@ -102,7 +124,9 @@ StreamLayout::StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32
     copies.push_back({owner, owner});
     copy_peers.insert(owner);
   }
-  for (const NodeIndex gateway : ring.list_possible_owners(self)) {
+  std::vector<NodeIndex> owner_gateways = ring.list_possible_owners(self);
+  std::ranges::copy(backup_gateways.to_vector(), std::back_inserter(owner_gateways));
+  for (const NodeIndex gateway : owner_gateways) {
     const std::vector<NodeIndex> holders = ring.select_holders(gateway);
     for (size_t index = 1; index < holders.size(); ++index) {
       const NodeIndex source = holders[index & (index - 1)];

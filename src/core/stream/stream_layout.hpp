@@ -3,7 +3,8 @@
 // Consecutive nodes of one machine form a group, one of which is its gateway. Only gateways
 // have links to other machines, and only they hold copies, so the first node that a request meets
 // on the holder's machine answers it. With one node per machine, every node is a gateway. A single
-// node between such groups, as a spare is, joins the preceding one.
+// node between such groups, as a spare is, joins the preceding one. A gateway on the backup's
+// machine holds only its own group, because that machine's CPUs and link limit the fence.
 #pragma once
 
 #include "core/stream/fetch_routes.hpp"
@@ -22,7 +23,7 @@ struct StreamLayout {
 
   // `nodes` contains `self` and has more than kHolderCount members. ranks_per_node is a mean.
   StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node,
-               NodeIndex self);
+               NodeIndex self, const Endpoint& backup_endpoint = {});
 
   // The first is the gateway of `owner`. All nodes of a group have the same holders.
   std::vector<NodeIndex> select_holders(NodeIndex owner) const {
@@ -36,7 +37,8 @@ struct StreamLayout {
   IndexSet nodes;
   uint32_t ranks_per_node;
   IndexSet gateways;
-  HolderRing ring;  // of the gateways
+  IndexSet backup_gateways;  // on the backup's machine
+  HolderRing ring;           // of the other gateways
   FetchRoutes routes;
   IndexSet group;            // of this node; empty unless it is a gateway
   std::vector<Copy> copies;  // the other nodes' contributions of which this node is a holder
@@ -44,7 +46,8 @@ struct StreamLayout {
 
  private:
   StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node,
-               NodeIndex self, const std::vector<NodeGroup>& groups);
+               NodeIndex self, const Endpoint& backup_endpoint,
+               const std::vector<NodeGroup>& groups);
 };
 
 }  // namespace banyan

@@ -45,10 +45,13 @@ void StreamTable::open_backup_link(const Job& job) {
 const std::shared_ptr<const StreamLayout>& StreamTable::find_or_create_layout(
     const Job& job, const IndexSet& nodes) {
   const uint32_t ranks_per_node = job.map.get_rank_count() / job.map.get_all_nodes().size();
-  if (!last_layout_ || last_layout_->nodes != nodes ||
+  const uint64_t backup_incarnation = job.spec.backup ? job.spec.backup->incarnation : 0;
+  if (std::exchange(last_backup_incarnation_, backup_incarnation) != backup_incarnation ||
+      !last_layout_ || last_layout_->nodes != nodes ||
       last_layout_->ranks_per_node != ranks_per_node) {
-    last_layout_ = std::make_shared<StreamLayout>(tree_.mesh.get_node_table(), nodes,
-                                                  ranks_per_node, tree_.mesh.get_self());
+    last_layout_ = std::make_shared<StreamLayout>(
+        tree_.mesh.get_node_table(), nodes, ranks_per_node, tree_.mesh.get_self(),
+        job.spec.backup ? *job.spec.backup->endpoint : Endpoint());
   }
   return last_layout_;
 }

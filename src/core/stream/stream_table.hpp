@@ -64,6 +64,7 @@ class StreamTable {
   std::map<JobId, DeferredCompletions> deferred_completions_;
   std::map<JobId, bool> are_deaths_fatal_;  // whatever the failure policy; absent means false
   std::shared_ptr<const StreamLayout> last_layout_;
+  uint64_t last_backup_incarnation_ = 0;  // of the job of last_layout_
 };
 
 }  // namespace banyan

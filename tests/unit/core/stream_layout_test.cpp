@@ -2,14 +2,19 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 namespace banyan::test {
 namespace {
+
+Endpoint make_endpoint(uint32_t machine_index) { return {.addresses = {{0, machine_index}}}; }
 
 NodeTable make_table(uint32_t node_count, uint32_t nodes_per_machine, bool is_round_robin) {
   std::vector<NodeEntry> entries(node_count);
   for (NodeIndex node = 0; node < node_count; ++node) {
     entries[node].machine_index =
         is_round_robin ? node % (1 + node_count / nodes_per_machine) : node / nodes_per_machine;
+    entries[node].endpoint = make_endpoint(entries[node].machine_index);
   }
   return {2, NodeEntry{}, entries};
 }
@@ -88,6 +93,41 @@ TEST(StreamLayoutTest, EveryHolderPullsItsCopyFromTheOwnerOrAnEarlierHolder) {
         }
         ASSERT_EQ(sources[owner].size() + 1, holders.size());
         ASSERT_GE(holders.size(), kHolderCount);
+      }
+    }
+  }
+}
+
+TEST(StreamLayoutTest, BackupMachineHoldsOnlyItsOwnGroups) {
+  constexpr uint32_t kMachineCount = 140;
+  constexpr uint32_t kRanksPerNode = 256;  // for groups of two nodes
+  for (const auto& [nodes_per_machine, backup_machine] :
+       {std::pair(2U, 0U), std::pair(2U, kMachineCount - 1), std::pair(4U, 7U)}) {
+    const IndexSet nodes({0, kMachineCount * nodes_per_machine});
+    const NodeTable table = make_table(nodes.size(), nodes_per_machine, /*is_round_robin=*/false);
+    const Endpoint endpoint = make_endpoint(backup_machine);
+    const StreamLayout first_layout(table, nodes, kRanksPerNode, /*self=*/0, endpoint);
+    std::map<NodeIndex, StreamLayout> layouts;
+    std::map<NodeIndex, std::map<NodeIndex, NodeIndex>> sources;  // by owner and holder
+    for (const NodeIndex node : first_layout.gateways.to_vector()) {
+      const StreamLayout& layout =
+          layouts.try_emplace(node, table, nodes, kRanksPerNode, node, endpoint).first->second;
+      EXPECT_EQ(layout.copies.size() == 1, table.get_machine_index(node) == backup_machine);
+      for (const auto& [owner, source] : layout.copies) sources[owner][node] = source;
+    }
+    for (const NodeIndex owner : nodes.to_vector()) {
+      const std::vector<NodeIndex> holders = first_layout.select_holders(owner);
+      IndexSet earlier_holders = IndexSet::from_indexes({owner});
+      for (const NodeIndex holder : holders) {
+        ASSERT_TRUE(holder == owner || earlier_holders.contains(sources[owner].at(holder)));
+        earlier_holders.insert(holder);
+      }
+      ASSERT_EQ(sources[owner].size() + 1, earlier_holders.size());
+      ASSERT_EQ(std::set(holders.begin(), holders.end()).size(), kHolderCount);
+      for (const auto& [node, layout] : layouts) {
+        const auto get_distance = std::bind_front(&FetchRoutes::get_distance, &layout.routes);
+        ASSERT_LE(get_distance(std::ranges::min(holders, {}, get_distance)),
+                  layout.ring.get_max_holder_distance(layout.backup_gateways.size()));
       }
     }
   }

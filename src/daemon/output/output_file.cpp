@@ -53,6 +53,7 @@ bool OutputFile::open_file(OldContent old_content, const std::atomic<bool>& is_c
     if (flags == 0) os::check_result(descriptor.get(), description.c_str());
     if (descriptor) inode_id = find_inode_id(descriptor.get());
   };
+  may_be_truncated = old_content == OldContent::kTruncate;
   open_path(O_EXCL);
   if (descriptor) return false;
   open_path(0);  // a file that may not be written is not replaced either
@@ -72,6 +73,7 @@ bool OutputFile::open_file(OldContent old_content, const std::atomic<bool>& is_c
       return true;
     }
   }
+  may_be_truncated = true;
   // ESTALE: another node has replaced the file.
   if (!is_cancelled && ::ftruncate(descriptor.get(), 0) != 0 && errno != ESTALE) {
     throw std::system_error(errno, std::generic_category(), description);
@@ -86,7 +88,7 @@ std::shared_ptr<const os::FileDescriptor> OutputFile::acquire_descriptor() const
   if (!result) {
     result = std::make_shared<os::FileDescriptor>(::open(pin->get_path().c_str(), kAppendFlags));
   }
-  if (std::exchange(has_been_acquired, true) || !*result || !inode_id ||
+  if (!*result || std::exchange(has_been_acquired, true) || !inode_id ||
       !is_replaced(*this, result->get())) {
     return result;
   }
@@ -96,6 +98,13 @@ std::shared_ptr<const os::FileDescriptor> OutputFile::acquire_descriptor() const
   descriptor = std::move(current);
   inode_id = find_inode_id(descriptor.get());
   return own_descriptor;
+}
+
+void OutputFile::create_spool(int pipe) const {
+  if (is_shared || !inode_id) return;
+  spool = os::PipeSpool::create(
+      pipe, acquire_descriptor()->get(),
+      {.max_size_bytes = max_size_bytes, .may_be_truncated = may_be_truncated});
 }
 
 void remove_retry_files(const std::string& path, const std::string& child_suffix,

@@ -11,6 +11,7 @@
 #include "daemon/output/inode_lock.hpp"
 #include "os/io/file_descriptor.hpp"
 #include "os/io/file_pin.hpp"
+#include "os/watchdog/pipe_spool.hpp"
 
 namespace banyan {
 
@@ -24,12 +25,17 @@ struct OutputFile {
                  const std::string& description);
   // For one write. The descriptor is empty, and errno is set, after a failure.
   std::shared_ptr<const os::FileDescriptor> acquire_descriptor() const;
+  // Before a rank can write to `pipe`, the only source of this file. Sets `spool` if it can.
+  void create_spool(int pipe) const;
   // Whether each acquire_descriptor opens the file.
   bool is_closed() const { return !descriptor && cached_descriptor.expired(); }
 
   std::string path;
   int file_mode_mask = -1;
-  bool is_shared = false;                 // by all ranks of the job
+  bool is_shared = false;                // by all ranks of the job
+  uint64_t max_size_bytes = UINT64_MAX;  // of what a rank adds to its own file
+  bool may_be_truncated = false;         // in place, by a rerun
+  mutable std::shared_ptr<os::PipeSpool> spool;
   mutable os::FileDescriptor descriptor;  // empty: see cached_descriptor
   mutable std::optional<InodeId> inode_id;
   mutable bool has_stale_lock = false;

@@ -1,7 +1,5 @@
 #include "daemon/output/output_file_writer.hpp"
 
-#include <sys/resource.h>
-
 #include "daemon/output/append_lock.hpp"
 
 namespace banyan {
@@ -9,9 +7,12 @@ namespace {
 
 constexpr size_t kMaxBatchSize = size_t{1} << 20;
 
-int write_text(const os::FileDescriptor& descriptor, std::string_view text, bool needs_flush) {
-  const int error_number = os::write_fully(descriptor.get(), text);
-  return error_number == 0 && needs_flush ? os::flush_file(descriptor.get()) : error_number;
+int write_text(const OutputFile& file, int descriptor, std::string_view text, bool needs_flush) {
+  const bool has_spooled_text = file.spool && !text.empty();
+  if (has_spooled_text) file.spool->begin_append(descriptor, text.size());
+  if (const int error_number = os::write_fully(descriptor, text)) return error_number;
+  if (has_spooled_text) file.spool->end_append();
+  return needs_flush ? os::flush_file(descriptor) : 0;
 }
 
 // Every close writes back, so after is_last the final one, on the event loop, does not wait.
@@ -23,9 +24,11 @@ int append_text(const OutputFile& file, std::string_view text, bool is_last,
   const InodeLock lock(file.inode_id);
   // Both calls may have blocked beyond the end of the run.
   if (is_discarded) return 0;
-  if (!file.is_shared) return write_text(*descriptor, text, is_last || file.is_closed());
+  if (!file.is_shared) {
+    return write_text(file, descriptor->get(), text, is_last || file.is_closed());
+  }
   if (!acquire_append_lock(descriptor->get(), file.has_stale_lock)) return ENOLCK;
-  const int error_number = write_text(*descriptor, text, /*needs_flush=*/true);
+  const int error_number = write_text(file, descriptor->get(), text, /*needs_flush=*/true);
   release_append_lock(descriptor->get());
   return error_number;
 }
@@ -40,9 +43,6 @@ OutputFileWriter::OutputFileWriter(SpawnPool& spawn_pool, const wire::JobSpecT& 
       shared_options_{.has_labels = spec.has_labels},
       callbacks_(std::move(callbacks)) {
   if (spec.is_unbuffered) shared_options_.max_line_bytes = 0;
-  for (const wire::ResourceLimit& limit : spec.resource_limits) {
-    if (limit.resource() == RLIMIT_FSIZE) max_rank_file_size_ = limit.value();
-  }
 }
 
 bool OutputFileWriter::write_output(const std::shared_ptr<const OutputFile>& file, Rank rank,
@@ -50,8 +50,8 @@ bool OutputFileWriter::write_output(const std::shared_ptr<const OutputFile>& fil
   Target& target = targets_[file];
   if (target.has_failed) return false;
   target.rank = rank;
-  if (!file->is_shared && data.size() > max_rank_file_size_ - target.size_bytes) {
-    data = data.substr(0, max_rank_file_size_ - target.size_bytes);
+  if (!file->is_shared && data.size() > file->max_size_bytes - target.size_bytes) {
+    data = data.substr(0, file->max_size_bytes - target.size_bytes);
     fail_target(target, EFBIG);
   }
   target.size_bytes += data.size();
@@ -95,6 +95,7 @@ void OutputFileWriter::submit_batch() {
         for (const auto& [file, text] : *batch) {
           if (const int error_number = append_text(*file, text, is_last, *is_discarded)) {
             errors[file] = error_number;
+            if (file->spool) file->spool->abandon_stream();
           }
         }
         return [weak_self, errors] {

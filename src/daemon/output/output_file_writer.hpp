@@ -52,7 +52,6 @@ class OutputFileWriter : public std::enable_shared_from_this<OutputFileWriter> {
   JobId job_id_;
   uint32_t child_index_;
   LineOptions shared_options_;
-  uint64_t max_rank_file_size_ = UINT64_MAX;  // the job's RLIMIT_FSIZE
   Callbacks callbacks_;
   std::map<std::shared_ptr<const OutputFile>, Target> targets_;
   Batch next_batch_;

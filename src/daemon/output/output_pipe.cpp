@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <algorithm>
 #include <array>
 
 namespace banyan {
@@ -41,11 +42,13 @@ void OutputFlowControl::resume_pipes() {
 }
 
 OutputPipe::OutputPipe(asio::io_context& io_context, os::FileDescriptor read_end,
-                       OutputFlowControl& flow_control, JobId job_id, Callbacks callbacks)
+                       OutputFlowControl& flow_control, JobId job_id, Callbacks callbacks,
+                       std::shared_ptr<os::PipeSpool> spool)
     : descriptor_(io_context, read_end.release()),
       flow_control_(flow_control),
       job_id_(job_id),
-      callbacks_(std::move(callbacks)) {
+      callbacks_(std::move(callbacks)),
+      spool_(std::move(spool)) {
   descriptor_.non_blocking(true);
 }
 
@@ -73,6 +76,7 @@ void OutputPipe::close_after_buffered_data() {
 void OutputPipe::close() {
   if (!descriptor_.is_open()) return;
   descriptor_.close();
+  if (spool_) spool_->close_pipe();
   if (is_inside_line_) callbacks_.on_data({});
   callbacks_.on_closed();
 }
@@ -95,7 +99,7 @@ bool OutputPipe::read_once() {
   std::array<uint8_t, kReadSize> buffer;
   std::error_code error;
   const size_t size =
-      descriptor_.read_some(asio::buffer(buffer, remaining_size_.value_or(kReadSize)), error);
+      read_bytes({buffer.data(), std::min(kReadSize, remaining_size_.value_or(kReadSize))}, error);
   if (error == asio::error::would_block) return false;
   if (remaining_size_) *remaining_size_ -= size;
   if (size > 0 && callbacks_.on_data) {
@@ -104,6 +108,18 @@ bool OutputPipe::read_once() {
   }
   if (error || remaining_size_ == 0U || (remaining_size_ && !has_data())) close();
   return descriptor_.is_open();
+}
+
+size_t OutputPipe::read_bytes(std::span<uint8_t> buffer, std::error_code& error) {
+  if (!spool_) return descriptor_.read_some(asio::buffer(buffer.data(), buffer.size()), error);
+  const ssize_t size = spool_->read_pipe(descriptor_.native_handle(), buffer);
+  if (size > 0) return size;
+  if (size < 0 && errno == EAGAIN) {
+    error = asio::error::would_block;
+  } else {
+    error = asio::error::eof;
+  }
+  return 0;
 }
 
 bool OutputPipe::has_writer() {

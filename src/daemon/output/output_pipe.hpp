@@ -10,6 +10,7 @@
 
 #include "core/base/types.hpp"
 #include "os/io/file_descriptor.hpp"
+#include "os/watchdog/pipe_spool.hpp"
 #include "wire/bytes.hpp"
 
 namespace banyan {
@@ -44,8 +45,10 @@ class OutputPipe : public std::enable_shared_from_this<OutputPipe> {
     std::function<void()> on_closed;
   };
 
+  // `spool` is that of read_end, or null.
   OutputPipe(asio::io_context& io_context, os::FileDescriptor read_end,
-             OutputFlowControl& flow_control, JobId job_id, Callbacks callbacks);
+             OutputFlowControl& flow_control, JobId job_id, Callbacks callbacks,
+             std::shared_ptr<os::PipeSpool> spool = nullptr);
 
   // Starts reading, or resumes after a pause.
   void wait_for_data();
@@ -57,11 +60,16 @@ class OutputPipe : public std::enable_shared_from_this<OutputPipe> {
   bool has_writer();
   // Ends the stream now.
   void close();
+  // The watchdog must not write the stream's file any more.
+  void abandon_spool() {
+    if (spool_) spool_->abandon_stream();
+  }
 
  private:
   void handle_readable();
   // Returns whether more data may be available at once.
   bool read_once();
+  size_t read_bytes(std::span<uint8_t> buffer, std::error_code& error);
   bool has_data();
   bool is_paused() const { return callbacks_.on_data && flow_control_.is_paused(job_id_); }
 
@@ -69,6 +77,7 @@ class OutputPipe : public std::enable_shared_from_this<OutputPipe> {
   OutputFlowControl& flow_control_;
   JobId job_id_;
   Callbacks callbacks_;
+  std::shared_ptr<os::PipeSpool> spool_;
   std::optional<size_t> remaining_size_;
   bool is_inside_line_ = false;
 };

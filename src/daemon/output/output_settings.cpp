@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <paths.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <asio/ip/host_name.hpp>
@@ -56,7 +57,11 @@ OutputSettings::OutputSettings(const Job& job, NodeIndex node)
       max_retry_count_(job.spec.max_retry_count),
       keeps_inodes_(job.spec.keeps_output_inodes),
       is_unbuffered_(job.spec.is_unbuffered),
-      has_merged_streams_(job.spec.has_merged_streams) {}
+      has_merged_streams_(job.spec.has_merged_streams) {
+  for (const wire::ResourceLimit& limit : job.spec.resource_limits) {
+    if (limit.resource() == RLIMIT_FSIZE) max_rank_file_size_ = limit.value();
+  }
+}
 
 bool OutputSettings::uses_descriptor_cache() const {
   return stdout_.pattern != stderr_.pattern &&
@@ -121,7 +126,9 @@ OutputFile OutputSettings::create_file(const std::string& pattern, Rank rank) co
       !keeps_inodes_ && (has_rank_placeholder(pattern) || job_node_index_ == 0);
   OldContent old_content = replaces_file ? OldContent::kReplace : OldContent::kTruncate;
   if (keeps_content) old_content = OldContent::kKeep;
-  OutputFile file{.path = std::move(path), .file_mode_mask = file_mode_mask_};
+  OutputFile file{.path = std::move(path),
+                  .file_mode_mask = file_mode_mask_,
+                  .max_size_bytes = max_rank_file_size_};
   const bool has_existed = file.open_file(old_content, is_cancelled_, description);
   if (file.inode_id && suffix_.empty() && !keeps_content &&
       (has_existed || max_retry_count_ != 0)) {

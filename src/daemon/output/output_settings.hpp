@@ -68,6 +68,7 @@ class OutputSettings {
   std::vector<Rank> ranks_;
   uint32_t job_node_index_;
   int file_mode_mask_;
+  uint64_t max_rank_file_size_ = UINT64_MAX;  // the job's RLIMIT_FSIZE
   Destination stdout_;
   Destination stderr_;
   std::string suffix_;

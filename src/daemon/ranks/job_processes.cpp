@@ -151,7 +151,11 @@ void JobProcesses::release_cpus_of_exited_ranks(JobId owner_id) {
 }
 
 void JobProcesses::discard_file_output() {
-  if (file_writer_) file_writer_->discard_output();
+  if (!file_writer_) return;
+  file_writer_->discard_output();
+  for (const LocalRank& local : ranks_) {
+    for (const auto& pipe : local.pipes) pipe->abandon_spool();
+  }
 }
 
 // The event loop is spared a process that has already exited, and a pipe that has already ended.
@@ -217,9 +221,9 @@ void JobProcesses::watch_pipe(LocalRank& local, RankStream source, OutputStream 
     advance_state();
   });
   ++open_pipe_count_;
-  local.pipes.push_back(
-      std::make_shared<OutputPipe>(context_.io_context, std::move(source.pipe.read_end),
-                                   context_.flow_control, job_id_, std::move(callbacks)));
+  local.pipes.push_back(std::make_shared<OutputPipe>(
+      context_.io_context, std::move(source.pipe.read_end), context_.flow_control, job_id_,
+      std::move(callbacks), source.file ? source.file->spool : nullptr));
   local.pipes.back()->wait_for_data();
 }
 

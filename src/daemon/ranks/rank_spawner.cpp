@@ -262,6 +262,9 @@ StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritan
 
 RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlots& slots) {
   try {
+    for (const RankStream& stream : staged.streams) {
+      if (stream.file) stream.file->create_spool(stream.pipe.read_end.get());
+    }
     if (!staged.task_prolog.empty()) {
       const bool had_python_module =
           OutputSettings::has_python_module(staged.options.shared_environment);

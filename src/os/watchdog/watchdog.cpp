@@ -25,6 +25,8 @@
 #include "os/process/scheduler_signals.hpp"
 #include "os/scheduling/cpu_wait.hpp"
 #include "os/watchdog/descendant_suspension.hpp"
+#include "os/watchdog/pipe_spool.hpp"
+#include "os/watchdog/spool_recovery.hpp"
 #include "wire/job_end.hpp"
 
 namespace banyan::os {
@@ -32,6 +34,10 @@ namespace {
 
 // Ends a daemon that freezes before it has set a deadline.
 constexpr std::chrono::seconds kFirstDeadlineDelay{20};
+
+// How long the recovery of output files may delay the exit messages, and then the exit.
+constexpr std::chrono::milliseconds kRecoveryTimeoutBeforeReport{100};
+constexpr std::chrono::seconds kRecoveryTimeout{2};
 
 // From the daemon to the watchdog, which echoes kArm.
 enum class Request : char { kArm, kReloadDeadline, kDismiss };
@@ -197,17 +203,25 @@ class LeaseEnforcer {
 
 // Returns when the daemon has exited, `lease` has ended or a termination signal has arrived.
 // Exits on kDismiss.
-void supervise_daemon(pid_t daemon_pid, int socket, const SharedLease& lease) {
+void supervise_daemon(pid_t daemon_pid, int socket, const SharedLease& lease,
+                      SpoolRecovery& recovery) {
   const auto daemon = open_pidfd(daemon_pid);
   const auto signals = open_termination_signals();
   if (!daemon || !signals) return;
-  std::array<pollfd, 3> events{
-      {{daemon.get(), POLLIN, 0}, {signals.get(), POLLIN, 0}, {socket, POLLIN, 0}}};
-  auto& [daemon_event, signal_event, socket_event] = events;
+  std::array<pollfd, 4> events{{{daemon.get(), POLLIN, 0},
+                                {signals.get(), POLLIN, 0},
+                                {socket, POLLIN, 0},
+                                {recovery.get_socket(), POLLIN, 0}}};
+  auto& [daemon_event, signal_event, socket_event, spool_event] = events;
   LeaseEnforcer enforcer(daemon_pid, lease);
   while (const auto timeout = enforcer.enforce_lease()) {
     if (::poll(events.data(), events.size(), static_cast<int>(timeout->count())) <= 0) continue;
     if (daemon_event.revents != 0 || signal_event.revents != 0) return;
+    if (spool_event.revents != 0) {
+      spool_event.fd = -1;
+      recovery.start_receiving();
+    }
+    if (socket_event.revents == 0) continue;
     const auto request = receive_request(socket);
     if (!request) socket_event.fd = -1;
     if (request == Request::kDismiss) ::_exit(EXIT_SUCCESS);
@@ -226,11 +240,11 @@ void clean_up_node() {
 }  // namespace
 
 struct Watchdog::SharedState {
+  bool has_lease() const { return std::chrono::steady_clock::now() < lease.deadline.load(); }
+
   // After the lease's expiry nobody waits for a message, and the network has probably failed.
   void report_exit() const {
-    if (!are_exit_messages_suppressed && std::chrono::steady_clock::now() < lease.deadline.load()) {
-      send_exit_messages(exit_messages);
-    }
+    if (!are_exit_messages_suppressed && has_lease()) send_exit_messages(exit_messages);
   }
 
   SharedLease lease;
@@ -277,16 +291,26 @@ Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket, bool is_armed) {
   share_temporary_paths();
   auto watchdog_pidfd = open_own_pidfd();
   auto [watchdog_end, daemon_end] = create_socket_pair();
+  auto [recovery_end, spool_end] = create_socket_pair(SOCK_SEQPACKET);
   continue_on_activity(watchdog_end.get());
   if (const pid_t pid = check_result(::fork(), "fork"); pid != 0) {
     starter_socket.reset();
     daemon_end.reset();
     ::prctl(PR_SET_NAME, "banyan-watchdog");
-    supervise_daemon(pid, watchdog_end.get(), shared_state->lease);
-    clean_up_node();
+    spool_end.reset();
+    SpoolRecovery recovery(std::move(recovery_end),
+                           [shared_state] { return shared_state->has_lease(); });
+    supervise_daemon(pid, watchdog_end.get(), shared_state->lease, recovery);
+    kill_descendants();
+    recovery.finish_recovery();
+    remove_temporary_paths();
+    recovery.wait_for_recovery(kRecoveryTimeoutBeforeReport);
     shared_state->report_exit();
+    recovery.wait_for_recovery(kRecoveryTimeout);
     ::_exit(EXIT_SUCCESS);
   }
+  recovery_end.reset();
+  PipeSpool::set_watchdog_socket(std::move(spool_end));
   continue_on_activity(daemon_end.get());
   raise_descriptor_limit();
   reserve_low_descriptors();

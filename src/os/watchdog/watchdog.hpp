@@ -9,7 +9,8 @@
 //
 // The watchdog's and the daemon's stdin, stdout and stderr are /dev/null. If one of the two is
 // stopped, the kernel continues it when the other exits, so that it can clean up. Both remove
-// the files of every TemporaryPath once the descendants are gone.
+// the files of every TemporaryPath once the descendants are gone. The watchdog then completes the
+// file of every PipeSpool.
 #pragma once
 
 #include <chrono>

@@ -27,6 +27,7 @@ DAEMON_NAMES = {"banyan", "banyan-backup", "banyan-hwloc", "banyan-pmix", "banya
 COLUMNS = [
     *("time_ms", "daemons_ms", "tunnel_ms"),
     *("tasks_ms", "idle_ms", "disk_ms", "interrupts_ms", "stolen_ms", "received_kib", "sent_kib"),
+    *("packet_count", "context_switch_count"),
 ]
 
 
@@ -71,6 +72,12 @@ def read_traffic_kib(interface: str) -> list[int]:
     return [int((directory / name).read_text()) // 1024 for name in ("rx_bytes", "tx_bytes")]
 
 
+def read_event_counts(interface: str) -> list[int]:
+    directory = Path("/sys/class/net", interface, "statistics")
+    packet_count = sum(int((directory / name).read_text()) for name in ("rx_packets", "tx_packets"))
+    return [packet_count, int(Path("/proc/stat").read_text().partition("ctxt ")[2].split()[0])]
+
+
 def generate_samples(arguments: argparse.Namespace) -> Iterator[list[int]]:
     """Yields cumulative values of COLUMNS until SIGTERM."""
     daemons = ProcessGroup(DAEMON_NAMES)
@@ -88,6 +95,7 @@ def generate_samples(arguments: argparse.Namespace) -> Iterator[list[int]]:
             *(group.total_time_ns // 10**6 for group in (daemons, tunnels)),
             *read_cpu_times_ms(),
             *read_traffic_kib(arguments.interface),
+            *read_event_counts(arguments.interface),
         ]
         if is_last_sample:
             return

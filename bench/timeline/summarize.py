@@ -36,6 +36,8 @@ class Interval:
     duration_s: float
     usage_s: dict[str, float]
     received_mb: float
+    packet_count: float
+    context_switch_count: float
 
 
 def interpolate_sample(samples: dict[str, list[int]], time_ms: float) -> dict[str, float]:
@@ -67,7 +69,12 @@ def list_intervals(host: dict[str, Any], launch: dict[str, Any]) -> dict[str, In
         }
         end_time_s = (end_time_ms - launch_time_ms) / 1000
         intervals[name] = Interval(
-            end_time_s, change["time_ms"], usage_s, change["received_kib"] * 1.024
+            end_time_s,
+            change["time_ms"],
+            usage_s,
+            change["received_kib"] * 1.024,
+            change["packet_count"] * 1000,
+            change["context_switch_count"] * 1000,
         )
         start = end
     return intervals
@@ -80,7 +87,10 @@ def format_usage(intervals: list[Interval]) -> str:
     usage_s = [sum(interval.usage_s[name] for interval in intervals) for name in USAGE_NAMES]
     shares = " / ".join(f"{100 * time_s / (sum(usage_s) or 1):.0f}" for time_s in usage_s)
     received_mb = statistics.fmean(interval.received_mb for interval in intervals)
-    return f"{duration_s:.2f} | {shares} | {received_mb:.0f}"
+    packet_count = statistics.fmean(interval.packet_count for interval in intervals)
+    switch_count = statistics.fmean(interval.context_switch_count for interval in intervals)
+    counts = f"{received_mb:.0f} / {packet_count:.0f} / {switch_count:.0f}"
+    return f"{duration_s:.2f} | {shares} | {counts}"
 
 
 def get_latency_quantile_ms(counts: list[int], quantile: float) -> float:
@@ -99,7 +109,7 @@ def print_launch(launch: dict[str, Any], all_hosts: list[dict[str, Any]]) -> Non
     print(f"records of {rank_count} ranks on {len(hosts)} machines\n")
     if not hosts:
         return
-    usage_header = f"s | % {' / '.join(USAGE_NAMES)} | MB received"
+    usage_header = f"s | % {' / '.join(USAGE_NAMES)} | MB received / packets / context switches"
     print(f"| Phase | Half | 90% | Last | First 90%: {usage_header} | Last 10%: {usage_header} |")
     print("|---" * 10 + "|")
     host_intervals = [list_intervals(host, launch) for host in hosts]

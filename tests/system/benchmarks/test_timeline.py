@@ -50,6 +50,7 @@ def test_table_separates_the_last_tenth(banyan, tmp_path):
         columns = ("daemons", "tunnel", "tasks", "idle", "disk", "interrupts", "stolen")
         samples = {f"{column}_ms": [0, 0] for column in columns}
         samples |= {"time_ms": [1000, 21000], "received_kib": [0, 0], "tasks_ms": [0, 15000]}
+        samples |= {"packet_count": [0, 2000], "context_switch_count": [0, 200]}
         samples["stolen_ms" if index == 9 else "idle_ms"] = [0, 5000]
         ranks = {
             "rank_count": 1,
@@ -63,6 +64,6 @@ def test_table_separates_the_last_tenth(banyan, tmp_path):
     launches_path = tmp_path / "launches.json"
     launches_path.write_text(json.dumps({"launches": [launch]}))
     assert summarize_launches(banyan, launches_path, host_paths).splitlines()[-1] == (
-        "| wired up | 5.00 | 9.00 | 10.00 | 4.50 | 75 / 0 / 0 / 0 / 0 / 25 | 0 "
-        "| 9.50 | 75 / 0 / 0 / 0 / 25 / 0 | 0 |"
+        "| wired up | 5.00 | 9.00 | 10.00 | 4.50 | 75 / 0 / 0 / 0 / 0 / 25 | 0 / 450 / 45 "
+        "| 9.50 | 75 / 0 / 0 / 0 / 25 / 0 | 0 / 950 / 95 |"
     )

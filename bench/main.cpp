@@ -23,6 +23,8 @@ void exit_with_usage(int exit_status) {
       "  --read-count K        default: 150\n"
       "  --reader-interval N   one rank in N reads the pattern, and the others `sparse`; default: "
       "1\n"
+      "  --reader-limit N      and only ranks below N read it\n"
+      "  --other-read-count K  the others read K uniform peers instead of `sparse`\n"
       "  --key-count N         values per rank; default: 1\n"
       "  --value-size BYTES    default: 2048\n"
       "  --fence-count N       rounds of puts, a fence and reads, each with new keys; default: 1\n"

@@ -25,6 +25,8 @@ struct WireupOptions {
   ReadPattern pattern = ReadPattern::kSparse;
   uint32_t read_count = 150;
   uint32_t reader_interval = 1;
+  uint32_t reader_limit = UINT32_MAX;
+  uint32_t other_read_count = 0;
   uint32_t key_count = 1;
   uint32_t fence_count = 1;
   size_t value_size = 2048;
@@ -45,9 +47,11 @@ ReadPattern parse_pattern(std::string_view name) {
 }
 
 WireupOptions parse_options(int argc, char** argv) {
-  const std::array<option, 13> definitions{{{"pattern", required_argument, nullptr, 'p'},
+  const std::array<option, 15> definitions{{{"pattern", required_argument, nullptr, 'p'},
                                             {"read-count", required_argument, nullptr, 'r'},
                                             {"reader-interval", required_argument, nullptr, 'i'},
+                                            {"reader-limit", required_argument, nullptr, 'l'},
+                                            {"other-read-count", required_argument, nullptr, 'b'},
                                             {"key-count", required_argument, nullptr, 'k'},
                                             {"fence-count", required_argument, nullptr, 'n'},
                                             {"value-size", required_argument, nullptr, 'v'},
@@ -70,6 +74,12 @@ WireupOptions parse_options(int argc, char** argv) {
         break;
       case 'i':
         options.reader_interval = parse_integer("--reader-interval", optarg, INT32_MAX);
+        break;
+      case 'l':
+        options.reader_limit = parse_integer("--reader-limit", optarg, INT32_MAX);
+        break;
+      case 'b':
+        options.other_read_count = parse_integer("--other-read-count", optarg, INT32_MAX);
         break;
       case 'k':
         options.key_count = parse_integer("--key-count", optarg, kMaxKeyCount);
@@ -151,9 +161,11 @@ void verify_peer_value(const WireupOptions& options, banyan_rank_t peer, uint32_
 
 template <typename Visit>
 void visit_own_peers(const WireupOptions& options, const banyan_job_info_t& job, Visit visit) {
-  const bool is_reader = job.rank % options.reader_interval == 0;
-  visit_peers(is_reader ? options.pattern : ReadPattern::kSparse, job, options.seed, visit,
-              options.read_count);
+  const bool is_reader = job.rank % options.reader_interval == 0 && job.rank < options.reader_limit;
+  const ReadPattern other_pattern =
+      options.other_read_count == 0 ? ReadPattern::kSparse : ReadPattern::kScattered;
+  visit_peers(is_reader ? options.pattern : other_pattern, job, options.seed, visit,
+              is_reader ? options.read_count : options.other_read_count);
 }
 
 void prefetch_peers(const WireupOptions& options, const banyan_job_info_t& job) {

@@ -51,3 +51,10 @@ One NVIDIA H200 in a VM, with 5f8a7ff3 and a CUDA program that runs a kernel, ch
 | `--framework torch`, one rank | `init_process_group("nccl")` and an allreduce succeeded |
 
 Nothing failed. One GPU cannot show the choice of near devices.
+
+## The reservations by UUID, on real hardware
+
+One NVIDIA H200, after [the origins of variables](variable-origins.md) and the reservations by UUID. Discovery, a step and a nested launch all gave the GPU's UUID, and `cuInit` then found one device.
+A launch that named the GPU by its UUID, and one in another batch job, both waited for one that named it by index, and the GPU was free afterwards.
+
+Only mocks have checked several GPUs, different models, MIG, AMD's GPUs and partitions, and Intel's tiles.

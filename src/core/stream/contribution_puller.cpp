@@ -9,6 +9,9 @@ namespace {
 // The table is pulled when unexpected misses have cost this share of that. It is low because few
 // nodes then pull, which is far faster than when all do.
 constexpr size_t kMaxMissCostPercent = 12;
+// A wider window fills the node's link, but each further miss waits behind it. So it widens only as
+// the misses continue.
+constexpr size_t kMaxWindowFactor = 4;
 // The routes are about half as fast as the transfer graph, so a node that has queued this fraction
 // of the table joins the graph.
 constexpr size_t kTablesPerRoutedShare = 3;
@@ -66,11 +69,11 @@ void ContributionPuller::pull_contribution(NodeIndex owner) {
 
 bool ContributionPuller::needs_table() const {
   return plan_.can_store_table &&
-         (is_pulling_table_ || queued_count_ * kTablesPerRoutedShare >= plan_.owners.size());
+         (needs_table_ || queued_count_ * kTablesPerRoutedShare >= plan_.owners.size());
 }
 
 bool ContributionPuller::has_window_space() const {
-  return !is_graph_faster_ && window_count_ < max_window_count_;
+  return !is_graph_faster_ && window_count_ < window_factor_ * max_window_count_;
 }
 
 void ContributionPuller::pull_queued_contributions() {
@@ -90,11 +93,18 @@ void ContributionPuller::pull_other_contributions() {
   }
 }
 
-void ContributionPuller::handle_waiting_readers(size_t miss_cost_bytes) {
-  is_pulling_table_ |= miss_cost_bytes >= plan_.get_transfer_cost() *
-                                              exchange_.get_missing_count(plan_.id) /
-                                              plan_.nodes.size() / 100 * kMaxMissCostPercent;
-  if (is_pulling_table_) pull_other_contributions();
+size_t ContributionPuller::get_missing_cost() const {
+  return plan_.get_transfer_cost() * exchange_.get_missing_count(plan_.id) / plan_.nodes.size();
+}
+
+size_t ContributionPuller::get_cost_threshold() const {
+  return 1 + get_missing_cost() / 100 * kMaxMissCostPercent;
+}
+
+void ContributionPuller::pull_table(size_t overspend_factor) {
+  is_pulling_table_ = true;
+  window_factor_ = std::clamp<size_t>(overspend_factor, 1, kMaxWindowFactor);
+  pull_other_contributions();
 }
 
 void ContributionPuller::set_queue_suspended(bool is_suspended) {
@@ -105,6 +115,8 @@ void ContributionPuller::set_queue_suspended(bool is_suspended) {
 }
 
 void ContributionPuller::expect_graph() {
+  needs_table_ = true;
+  window_factor_ = 1;
   is_pulling_table_ = true;
   is_graph_faster_ = true;
   min_graph_count_ = 1;

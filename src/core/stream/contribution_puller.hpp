@@ -1,7 +1,8 @@
-// Pulls whole contributions of a stream along the fetch routes, for this node alone.
+// Pulls whole contributions of a stream along the fetch routes, into this node's store.
 //
 // It pulls what readers will need. Once unexpected misses have cost a fixed share of what the rest
-// of the table would, that rest is pulled whenever readers wait.
+// of the table would, that rest is pulled whenever readers wait. A gateway does so for the readers
+// of its whole group, so the table enters a machine once.
 //
 // When many nodes need the table, the transfer graph is faster than the routes, because it spares
 // slow machines. While contributions arrive from it, the puller leaves its window empty.
@@ -37,13 +38,20 @@ class ContributionPuller {
   void prioritize_contribution(NodeIndex owner);
   // At once, outside the window.
   void pull_contribution(NodeIndex owner);
-  // Readers wait, and their unexpected misses so far have cost as much as miss_cost_bytes in bulk.
-  void handle_waiting_readers(size_t miss_cost_bytes);
+  // What unexpected misses must have cost before they justify the rest of the table.
+  size_t get_cost_threshold() const;
+  // The cost of that rest.
+  size_t get_missing_cost() const;
+  // Readers wait for which the table is pulled. overspend_factor is the cost of their misses
+  // divided by get_cost_threshold(), and widens the window.
+  void pull_table(size_t overspend_factor);
+  // This node's own readers need the table, and those of other nodes may.
+  void join_graph() { needs_table_ = true; }
   // While it is suspended, only contributions that are queued or prioritized later are pulled.
   void set_queue_suspended(bool is_suspended);
   // All nodes pull the table over the graph, so the routes serve only when that stalls.
   void expect_graph();
-  // Whether readers have missed enough to pull the table, or asked for so much of it that they
+  // Whether join_graph was called, or readers have asked for so much of the table that they
   // probably need all.
   bool needs_table() const;
   bool is_pulling_table() const { return is_pulling_table_; }
@@ -80,6 +88,7 @@ class ContributionPuller {
   std::deque<NodeIndex> suspended_queue_;
   NodeMap<bool> is_queued_;
   size_t max_window_count_;
+  size_t window_factor_ = 1;
   size_t window_count_ = 0;
   size_t queued_count_ = 0;       // ever
   size_t unrequested_count_ = 0;  // from the transfer graph, since the last check_graph
@@ -88,6 +97,7 @@ class ContributionPuller {
   std::vector<NodeIndex> other_owners_;  // shuffled on first use, and taken from the back
   bool has_shuffled_owners_ = false;
   bool is_pulling_table_ = false;
+  bool needs_table_ = false;
   Timer graph_timer_;
 };
 

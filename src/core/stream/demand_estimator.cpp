@@ -9,7 +9,7 @@ DemandEstimator::DemandEstimator(ControlTree& tree, JobTable& job_table) : tree_
 }
 
 // Half of the sampled nodes start a probe. Others may be held before they are busy, so the estimate
-// needs only those: a third of them heavy, or too many light for that.
+// needs only the busy ones: a third of them heavy, or too many light for that.
 void DemandEstimator::handle_sample(const wire::DemandSampleT& sample) {
   const auto job_tallies = tallies_.find(sample.id.job_id());
   if (job_tallies == tallies_.end()) return;
@@ -38,10 +38,11 @@ void DemandEstimator::handle_sample(const wire::DemandSampleT& sample) {
     case wire::DemandLevel::WithoutBackup:
       break;
   }
-  const bool is_heavy = tally.busy_count >= quorum && 3 * tally.heavy_count >= quorum;
-  const bool needs_table = (is_heavy && !tally.has_estimate) || tally.pulling_count >= quorum ||
+  const bool is_probing = tally.busy_count >= quorum && !tally.has_estimate;
+  const bool needs_table = (is_probing && 3 * tally.heavy_count >= tally.busy_count) ||
+                           tally.pulling_count >= quorum ||
                            sample.level == wire::DemandLevel::WithoutBackup;
-  const bool is_light = !tally.has_estimate && 3 * tally.light_count > 2 * quorum;
+  const bool is_light = is_probing && 3 * tally.light_count > 2 * tally.busy_count;
   if (tally.needs_table || (!needs_table && !is_light)) return;
   tally.has_estimate = true;
   tally.needs_table = needs_table;

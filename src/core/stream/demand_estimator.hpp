@@ -11,7 +11,7 @@
 
 namespace banyan {
 
-// So many nodes of a stream have a sampled reader.
+// So many nodes of a stream have sampled readers.
 constexpr uint32_t get_sample_count(uint32_t node_count) { return std::min(node_count, 32U); }
 
 class DemandEstimator : private JobObserver {

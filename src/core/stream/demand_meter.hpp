@@ -4,6 +4,7 @@
 
 #include <array>
 #include <unordered_map>
+#include <vector>
 
 #include "core/base/types.hpp"
 #include "wire/stream_generated.h"
@@ -12,6 +13,15 @@ namespace banyan {
 
 // So many misses of each rank take less time than its start.
 inline constexpr uint64_t kFreeMissCount = 32;
+
+struct MissCost {
+  size_t work_bytes = 0;   // of fetches and read-aheads
+  size_t round_bytes = 0;  // of the round trips of the reader with the most misses
+
+  size_t get_total_bytes() const { return work_bytes + round_bytes; }
+  // Whether the misses are those of a few readers, which leave the machine almost idle.
+  bool is_latency_bound() const { return 8 * work_bytes < round_bytes; }
+};
 
 class DemandMeter {
  public:
@@ -24,13 +34,16 @@ class DemandMeter {
   wire::ReaderDemand record_miss(Rank reader, Rank rank, size_t read_ahead_bytes);
   uint64_t get_miss_count() const { return miss_count_; }
   // The node's cost if reader_count of its readers had `demand`.
-  size_t project_cost(const wire::ReaderDemand& demand, uint32_t reader_count) const;
+  MissCost project_cost(const wire::ReaderDemand& demand, uint32_t reader_count) const;
+  // The same if they were like `readers`, each of which has missed.
+  MissCost project_cost(const std::vector<Rank>& readers, uint32_t reader_count) const;
+  wire::ReaderDemand get_mean_demand(const std::vector<Rank>& readers) const;
   void set_expected_demand(const wire::ReaderDemand& demand) { expected_demand_ = demand; }
   // The node's cost so far, without what its readers are expected to need.
-  size_t get_unexpected_cost() const;
+  MissCost get_unexpected_cost() const;
 
  private:
-  size_t compute_cost(uint64_t miss_count, uint64_t round_count, size_t read_ahead_bytes) const;
+  MissCost compute_cost(uint64_t miss_count, uint64_t round_count, size_t read_ahead_bytes) const;
 
   uint32_t reader_count_;
   size_t miss_bytes_;

@@ -11,9 +11,12 @@ using namespace std::chrono_literals;
 
 // The misses before a hold may waste this fraction of the table's cost.
 constexpr size_t kTablesPerBusyCost = 8;
-// A reader that has come this far probably continues past the rest.
-constexpr size_t kHeavyCostPercent = 80;
-// A reader with this share of a busy one's misses is assumed to continue like the sampled one.
+// Readers that have come this far probably continue. And the slowest machine decides, which pays
+// more for misses, relative to the table, than a typical one (journal/read-patterns.md).
+constexpr size_t kHeavyCostPercent = 60;
+// Enough to show a minority of heavy readers, and few enough to be almost as fast as one.
+constexpr size_t kSampledReaderCount = 8;
+// A reader with this share of a busy one's misses is assumed to continue like the sampled ones.
 constexpr uint64_t kActiveDemandPercent = 75;
 // A node holds its readers ahead of the probe once this fraction of them is busy.
 constexpr uint32_t kReadersPerBusyReader = 4;
@@ -43,13 +46,15 @@ bool is_sampled_node(const StreamPlan& plan, NodeIndex self) {
 }  // namespace
 
 DemandSampler::DemandSampler(ControlTree& tree, const Job& job, const StreamPlan& plan,
-                             const DemandMeter& meter, Callbacks callbacks)
+                             const DemandMeter& meter, bool shares_gateway, Callbacks callbacks)
     : tree_(tree),
       plan_(plan),
       meter_(meter),
       callbacks_(std::move(callbacks)),
       reader_count_(job.local_ranks.size()),
       is_sampled_node_(is_sampled_node(plan, tree.mesh.get_self())),
+      shares_gateway_(shares_gateway),
+      is_sampling_(is_sampled_node_),
       idle_timer_(tree.mesh.get_scheduler()),
       hold_timer_(tree.mesh.get_scheduler()),
       long_hold_timer_(tree.mesh.get_scheduler()) {}
@@ -63,34 +68,48 @@ bool DemandSampler::record_miss(Rank reader, const wire::ReaderDemand& demand, b
                                 FetchCompletion& completion) {
   if (!first_miss_time_) first_miss_time_ = tree_.mesh.get_scheduler().get_time();
   if (!plan_.can_store_table || has_estimate_) return false;
-  if (is_scanning || is_busy(demand)) add_busy_reader(reader);
   // A hold stops most readers of a uniform job just before they are busy.
   const wire::ReaderDemand raised_demand{demand.miss_count() * 100 / kActiveDemandPercent,
                                          demand.read_ahead_bytes()};
-  if (is_sampled_node_ && (is_scanning || is_busy(raised_demand))) active_readers_.insert(reader);
-  if (reader != sampled_reader_) return is_holding_;
-  sampled_demand_ = demand;
+  if (is_sampling_ && (is_scanning || is_busy(raised_demand))) add_active_reader(reader);
+  if (is_scanning || is_busy(demand)) add_busy_reader(reader);
+  if (!is_sampling_ || std::ranges::count(sampled_readers_, reader) == 0) return is_holding_;
   ++pending_miss_count_;
   completion = [this, completion = std::move(completion)](const RecordCopies& copies) {
     --pending_miss_count_;
     completion(copies);
   };
-  if ((is_scanning || demand.miss_count() > kFreeMissCount) &&
-      meter_.project_cost(demand, active_readers_.size()) >=
-          plan_.get_transfer_cost() / 100 * kHeavyCostPercent) {
-    end_sample(wire::DemandLevel::Heavy);
-  }
+  if (is_scanning || demand.miss_count() > kFreeMissCount) check_sample();
   return false;
 }
 
+// The sample has the active readers with the lowest hashes, because the first to miss are often a
+// node's leaders.
+void DemandSampler::add_active_reader(Rank reader) {
+  if (active_readers_.contains(reader)) return;
+  active_readers_.insert(reader);
+  sampled_readers_.push_back(reader);
+  std::ranges::sort(sampled_readers_, {},
+                    [](Rank rank) { return XXH3_64bits(&rank, sizeof rank); });
+  if (sampled_readers_.size() > kSampledReaderCount) sampled_readers_.pop_back();
+}
+
+void DemandSampler::check_sample() {
+  const MissCost cost = meter_.project_cost(sampled_readers_, active_readers_.size());
+  if (cost.get_total_bytes() < plan_.get_transfer_cost() / 100 * kHeavyCostPercent) return;
+  // Without an expected demand, such readers soon make their gateways pull the table.
+  end_sample(shares_gateway_ && cost.is_latency_bound() ? wire::DemandLevel::Light
+                                                        : wire::DemandLevel::Heavy);
+}
+
 bool DemandSampler::is_busy(const wire::ReaderDemand& demand) const {
-  return demand.miss_count() > kFreeMissCount || meter_.project_cost(demand, reader_count_) >=
-                                                     plan_.get_transfer_cost() / kTablesPerBusyCost;
+  return demand.miss_count() > kFreeMissCount ||
+         meter_.project_cost(demand, reader_count_).get_total_bytes() >=
+             plan_.get_transfer_cost() / kTablesPerBusyCost;
 }
 
 void DemandSampler::add_busy_reader(Rank reader) {
-  if (is_sampled_node_ && busy_readers_.empty()) {
-    sampled_reader_ = reader;
+  if (is_sampling_ && busy_readers_.empty()) {
     report_sample(wire::DemandLevel::Busy);
     if (has_probe_) schedule_idle_check();
   }
@@ -104,7 +123,7 @@ void DemandSampler::add_busy_reader(Rank reader) {
 
 void DemandSampler::handle_probe() {
   has_probe_ = true;
-  if (sampled_reader_) schedule_idle_check();
+  if (is_sampling_ && !busy_readers_.empty()) schedule_idle_check();
   // A node's only reader is about as fast as a sampled one.
   if (reader_count_ == 1 || !plan_.can_store_table) return;
   start_hold(kMinHoldTimeout, kMaxHoldTimeout);
@@ -122,27 +141,27 @@ void DemandSampler::start_hold(Duration min_timeout, Duration max_timeout) {
 
 void DemandSampler::handle_estimate() {
   has_estimate_ = true;
-  sampled_reader_.reset();
+  is_sampling_ = false;
   idle_timer_.cancel();
   release_misses();
 }
 
-// The sampled reader may only lack a CPU while others of its node still miss.
+// A sampled reader may only lack a CPU while others of its node still miss.
 void DemandSampler::schedule_idle_check() {
   const bool was_waiting = pending_miss_count_ > 0;
   idle_timer_.start(idle_interval_, [this, was_waiting, miss_count = meter_.get_miss_count()] {
     if (was_waiting || miss_count != meter_.get_miss_count()) {
       schedule_idle_check();
     } else {
-      end_sample(wire::DemandLevel::Light);
+      end_sample(wire::DemandLevel::Light, meter_.get_mean_demand(sampled_readers_));
     }
   });
 }
 
-void DemandSampler::end_sample(wire::DemandLevel level) {
-  sampled_reader_.reset();
+void DemandSampler::end_sample(wire::DemandLevel level, const wire::ReaderDemand& demand) {
+  is_sampling_ = false;
   idle_timer_.cancel();
-  report_sample(level);
+  report_sample(level, demand);
 }
 
 void DemandSampler::report_pulling() {
@@ -151,10 +170,10 @@ void DemandSampler::report_pulling() {
   }
 }
 
-void DemandSampler::report_sample(wire::DemandLevel level) {
+void DemandSampler::report_sample(wire::DemandLevel level, const wire::ReaderDemand& demand) {
   tree_.reporter.send_report(make_frame(wire::DemandSampleT{.id = encode_fence_id(plan_.id),
                                                             .nodes = plan_.nodes.to_wire(),
-                                                            .demand = sampled_demand_,
+                                                            .demand = demand,
                                                             .level = level}));
 }
 

@@ -2,13 +2,13 @@
 //
 // Past misses say nothing about later ones. But a job's nodes are alike, and a few readers that
 // have the machines to themselves are many times as fast as all together. A reader is busy once it
-// scans, has had its free misses, or has cost a part of the table. On a few sampled nodes, the
-// first busy reader is never held, and its demand goes to the root (DemandEstimator):
+// scans, has had its free misses, or has cost a part of the table. On a few sampled nodes, a few of
+// the busy readers are never held, and their demand goes to the root (DemandEstimator):
 //
-//   up    DemandSample    Busy: the node has a sampled reader
+//   up    DemandSample    Busy: the node has a busy reader
 //   down  DemandProbe     many nodes have one, so the misses of all other readers are held
-//   up    DemandSample    Heavy: if the node's active readers are like it, the table is cheaper;
-//                         or Light: it has stopped missing
+//   up    DemandSample    Heavy: if the node's active readers are like them, the table is cheaper;
+//                         or Light: they have stopped missing, or need it only on their gateway
 //   down  DemandEstimate  all nodes pull the table, or readers are expected to need this much
 //   up    DemandSample    Pulling: the node pulls the table by itself. If many do, all then do
 //
@@ -33,9 +33,9 @@ class DemandSampler {
     std::function<void()> on_long_hold;
   };
 
-  // `plan` and `meter` must outlive the sampler.
+  // `plan` and `meter` must outlive the sampler. shares_gateway: this node's group has others.
   DemandSampler(ControlTree& tree, const Job& job, const StreamPlan& plan, const DemandMeter& meter,
-                Callbacks callbacks);
+                bool shares_gateway, Callbacks callbacks);
 
   // fence_duration is the only measure of the machine's load so far.
   void set_fence_duration(Duration fence_duration);
@@ -55,11 +55,13 @@ class DemandSampler {
 
  private:
   bool is_busy(const wire::ReaderDemand& demand) const;
+  void add_active_reader(Rank reader);
   void add_busy_reader(Rank reader);
+  void check_sample();
   void start_hold(Duration min_timeout, Duration max_timeout);
   void schedule_idle_check();
-  void end_sample(wire::DemandLevel level);
-  void report_sample(wire::DemandLevel level);
+  void end_sample(wire::DemandLevel level, const wire::ReaderDemand& demand = {});
+  void report_sample(wire::DemandLevel level, const wire::ReaderDemand& demand = {});
   void release_misses();
 
   ControlTree& tree_;
@@ -68,9 +70,10 @@ class DemandSampler {
   Callbacks callbacks_;
   uint32_t reader_count_;
   bool is_sampled_node_;
-  std::optional<Rank> sampled_reader_;  // until it is heavy or light
-  wire::ReaderDemand sampled_demand_;
-  uint32_t pending_miss_count_ = 0;  // of the sampled reader
+  bool shares_gateway_;
+  bool is_sampling_;  // on a sampled node, until it is heavy or light
+  std::vector<Rank> sampled_readers_;
+  uint32_t pending_miss_count_ = 0;  // of those
   bool has_reported_pulling_ = false;
   bool has_probe_ = false;
   IndexSet busy_readers_;

@@ -42,8 +42,9 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
       puller_(
           mesh_, services_.exchange, services_.backup, services_.store, plan_,
           [this](NodeIndex owner, const IndexSet& suspects) {
-            // Relays would store a second copy of a table that only this node needs.
-            const bool is_direct = puller_.is_pulling_table() && !do_all_need_table_;
+            // Relays would store a second copy of a table that only this machine needs.
+            const bool is_direct =
+                puller_.is_pulling_table() && !do_all_need_table_ && !has_local_gateway();
             return select_owner_source(owner, is_direct, suspects);
           },
           [this](NodeIndex owner) { return has_known_copy(owner); }),
@@ -52,7 +53,7 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
                      [this](Rank rank) { return is_missing(rank); }),
       demand_meter_(services_.job.local_ranks.size(), get_mean_rank_bytes() + kFetchOverheadBytes),
       demand_sampler_(
-          services_.tree, services_.job, plan_, demand_meter_,
+          services_.tree, services_.job, plan_, demand_meter_, layout_->is_gateway_shared(),
           {.on_hold_changed = [this](bool is_holding) { puller_.set_queue_suspended(is_holding); },
            .on_long_hold =
                [this] {
@@ -203,10 +204,36 @@ void FenceStream::release_table() {
   if (has_succeeded_) update_background();
 }
 
+bool FenceStream::has_local_gateway() const {
+  const NodeTable& table = mesh_.get_node_table();
+  return !local_relays_.empty() && table.get_machine_index(local_relays_.front()) ==
+                                       table.get_machine_index(mesh_.get_self());
+}
+
+// A few readers wait for round trips, which the table on their gateway removes. A copy on each of
+// their nodes would cost the machine far more, so it must first be paid for in full.
 void FenceStream::update_puller() {
-  if (!fetcher_.has_waiting_readers() || demand_sampler_.is_holding()) return;
-  puller_.handle_waiting_readers(demand_meter_.get_unexpected_cost());
-  if (puller_.is_pulling_table() && !do_all_need_table_) demand_sampler_.report_pulling();
+  if (!fetcher_.has_pending_fetches()) member_miss_cost_ = 0;
+  if (!has_succeeded_ || demand_sampler_.is_holding()) return;
+  const size_t threshold = puller_.get_cost_threshold();
+  size_t cost_bytes = member_miss_cost_;
+  if (fetcher_.has_waiting_readers()) {
+    const MissCost cost = demand_meter_.get_unexpected_cost();
+    const bool is_for_gateway = cost.is_latency_bound() && layout_->is_gateway_shared();
+    if (has_local_gateway()) {
+      fetcher_.set_miss_cost(do_all_need_table_ ? 0 : cost.get_total_bytes());
+    } else {
+      cost_bytes = std::max(cost_bytes, cost.get_total_bytes());
+    }
+    if (is_for_gateway ? cost.work_bytes >= puller_.get_missing_cost()
+                       : cost.get_total_bytes() >= threshold) {
+      puller_.join_graph();
+      if (!do_all_need_table_) demand_sampler_.report_pulling();
+      cost_bytes = std::max(cost_bytes, threshold);
+    }
+    if (puller_.is_pulling_table()) cost_bytes = std::max(cost_bytes, threshold);
+  }
+  if (cost_bytes >= threshold) puller_.pull_table(do_all_need_table_ ? 1 : cost_bytes / threshold);
 }
 
 // A scan is assumed to continue for twice its length.
@@ -292,6 +319,9 @@ void FenceStream::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch
   }
   if (!batch.requested_ranks.empty()) start_relaying();
   fetcher_.handle_batch(sender, batch, payload);
+  if (batch.miss_cost == 0 || layout_->routes.get_distance(sender) != 0) return;
+  member_miss_cost_ = std::max<size_t>(member_miss_cost_, batch.miss_cost);
+  update_puller();
 }
 
 void FenceStream::handle_contribution(NodeIndex owner) {

@@ -4,10 +4,11 @@
 //                       and the backup receives all, unless any death ends the job
 //   at the success      the ranks whose records it lacks become stale, so that gets fetch them
 //   afterwards          a miss fetches one rank's records (RecordFetcher). Scans and prefetches
-//                       load records or whole contributions ahead of need, and a node whose readers
-//                       wait too long pulls the table (ContributionPuller), along the same routes.
-//                       If a sample of the readers needs the table (DemandSampler), all nodes
-//                       exchange it over the transfer graph
+//                       load records or whole contributions ahead of need. If readers wait too
+//                       long, their gateway pulls the table (ContributionPuller) along the same
+//                       routes, and their node pulls it from there unless they are few. If a sample
+//                       of the readers needs the table (DemandSampler), all nodes exchange it over
+//                       the transfer graph
 //   after a silence     requests go to a second node of the group, around a silent relay or to
 //                       other holders, and to the backup if those are silent too
 //   after a death       StreamRepairer restores the lost copies. Only a get that waits for a value
@@ -126,6 +127,8 @@ class FenceStream : private RecordFetcher::Stream {
   size_t estimate_read_ahead_cost(Rank rank, const ScanDetector::ReadAhead& read_ahead) const;
   // is_dense: the readers need so many ranks of each contribution that it is pulled whole.
   void load_ranks(const IndexSet& ranks, bool is_dense);
+  // Whether the requests go to a gateway on this machine.
+  bool has_local_gateway() const;
   void update_puller();
   void update_background();
   void set_background_state(BackgroundState state);
@@ -150,6 +153,7 @@ class FenceStream : private RecordFetcher::Stream {
   IndexSet pending_copies_;                            // by owner
   NodeMap<std::optional<NodeIndex>> nearest_holders_;  // a cache, by the owner's gateway
   std::vector<NodeIndex> local_relays_;
+  size_t member_miss_cost_ = 0;         // the highest of the members whose requests may be pending
   mutable size_t cacheable_bytes_ = 0;  // until the machine's memory is checked again
   uint32_t dead_node_count_ = 0;
   bool replaces_gateway_ = false;

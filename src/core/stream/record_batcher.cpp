@@ -178,7 +178,10 @@ void RecordBatcher::send_batch(NodeIndex peer, wire::RecordBatchT header, Bytes 
   if (!header.requested_ranks.empty() && !timed_request_ && !is_local(peer)) {
     timed_request_ = {header.requested_ranks.front(), mesh_.get_scheduler().get_time()};
   }
-  if (!header.requested_ranks.empty()) slow_peer_detector_.record_request(peer);
+  if (!header.requested_ranks.empty()) {
+    slow_peer_detector_.record_request(peer);
+    header.miss_cost = miss_cost_;
+  }
   header.id = encode_fence_id(id_);
   const Channel channel =
       channel_ == Channel::kFetch ? select_batch_channel(mesh_, peer) : channel_;

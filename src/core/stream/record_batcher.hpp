@@ -37,6 +37,8 @@ class RecordBatcher {
   // Whether `peer` is on this machine.
   bool is_local(NodeIndex peer) const;
   void queue_request(NodeIndex peer, Rank rank);
+  // Sets RecordBatch.miss_cost for the further requests.
+  void set_miss_cost(size_t byte_count) { miss_cost_ = byte_count; }
   // Each open request of `peer` ends with one call of the three functions below.
   void open_request(NodeIndex peer);
   void queue_refusal(NodeIndex peer, Rank rank);
@@ -75,6 +77,7 @@ class RecordBatcher {
   Channel channel_;
   std::function<size_t()> get_request_count_;
   std::map<NodeIndex, Batch> batches_;
+  size_t miss_cost_ = 0;
   size_t queued_request_count_ = 0;
   TimePoint first_request_time_;   // of the queued ones
   TimePoint last_request_time_;    // the same

@@ -67,6 +67,8 @@ class RecordFetcher {
   IndexSet get_cached_ranks() const;
   RecordCopies find_recent_copy(Rank rank) { return bypass_buffer_.find_complete_copy(rank); }
   bool has_waiting_readers() const { return reader_count_ > 0; }
+  bool has_pending_fetches() const { return !fetches_.empty(); }
+  void set_miss_cost(size_t byte_count) { batcher_.set_miss_cost(byte_count); }
   // Those for which a local reader waits.
   std::vector<AwaitedRank> list_awaited_ranks() const;
   // This node must lack the records. `completion` never runs inline.

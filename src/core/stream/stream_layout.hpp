@@ -30,6 +30,9 @@ struct StreamLayout {
     return ring.select_holders(routes.find_gateway(owner));
   }
 
+  // Whether the group of `self` has other members.
+  bool is_gateway_shared() const { return group.size() != 1; }
+
   // The nodes through which `self` sends its requests, by preference: the first kLocalRelayCount
   // live members of its group, counted from the gateway, as far as they precede `self`.
   std::vector<NodeIndex> list_local_relays(NodeIndex self, const IndexSet& dead_nodes) const;

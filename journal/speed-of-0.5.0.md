@@ -8,3 +8,12 @@ One machine has neither a tunnel nor machines of unequal speed, and holds a fift
 2. Where does the time of the fixed code go at 2,000 x 64, beside the release and `floor-probe`?
 3. Why does a slow machine pay four times the median for misses, but only twice for the table? A patched build counts frames, timeouts and hedges per daemon.
 4. Why does one node need 11 s for a table that plain TCP delivers in 1.1 s?
+
+## Second set: the questions
+
+The patched build of the first set read its switches from the wrong environment, so its variants all ran the defaults. The same rig must answer:
+
+1. Do more holders, other batch rules or an earlier avoidance of slow holders shorten the gets of `sparse`?
+2. Does [the table on the gateway](read-patterns.md) keep every read pattern near `collect`, and which window suits it?
+3. Which window and priority fill the backup's link?
+4. With 32 nodes per machine, as on the full rig, is one gateway faster than four?

@@ -217,7 +217,7 @@ TEST_F(SharedGatewayTest, TableEntersAMachineOfHeavyReadersOnce) {
   wait_for_reads(1000 * kReaderCount);
   const std::vector<uint64_t> byte_counts = take_sent_bytes(node_count);
   EXPECT_LT(std::reduce(byte_counts.begin() + kNodesPerMachine, byte_counts.end()),
-            all_ranks_.size() * kRankBytes * 2);
+            all_ranks_.size() * kRankBytes * 3 / 2);
 }
 
 // The parameter is the number of reads per rank.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/base/host_list_encoding.hpp"
+#include "core/launch/callback_list.hpp"
 
 namespace banyan {
 namespace {
@@ -141,7 +142,7 @@ void DaemonLaunch::return_slots(const IndexSet& slots, const IndexSet& abandoned
 }
 
 void DaemonLaunch::on_progress(wire::LaunchProgressT progress) {
-  std::ranges::move(progress.callbacks, std::back_inserter(unreported_.callbacks));
+  append_callbacks(unreported_, progress);
   std::ranges::move(progress.failures, std::back_inserter(unreported_.failures));
   std::ranges::copy(progress.returned_slots, std::back_inserter(unreported_.returned_slots));
   std::ranges::copy(progress.abandoned_slots, std::back_inserter(unreported_.abandoned_slots));

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "core/launch/callback_list.hpp"
 #include "core/launch/failure_message.hpp"
 #include "core/launch/host_name.hpp"
 #include "core/topology/incarnation.hpp"
@@ -70,10 +71,7 @@ RootLaunch::RootLaunch(const LaunchPorts& ports, const NodeEntry& self,
 
 void RootLaunch::on_progress(wire::LaunchProgressT progress) {
   if (is_joining_) return;  // the tree finds out about further failures
-  for (const auto& callback : progress.callbacks) {
-    entries_.emplace(callback->slot,
-                     NodeEntry{std::move(*callback->endpoint), callback->incarnation});
-  }
+  insert_entries(entries_, progress);
   for (const auto& failure : progress.failures) record_failure(failure->slot, failure->cause);
   if (fatal_slot_) {
     fail_when_spawns_end();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/base/host_list_encoding.hpp"
+#include "core/launch/callback_list.hpp"
 #include "core/launch/failure_message.hpp"
 #include "core/launch/host_name.hpp"
 
@@ -258,7 +259,7 @@ void SpawnTree::handle_callback(LinkId link, const Frame& frame) {
     deferred_events_->callbacks.emplace(link, frame);
     return;
   }
-  auto callback = unpack_header<wire::CallbackT>(frame);
+  const auto callback = unpack_header<wire::CallbackT>(frame);
   const auto subtree =
       callback && is_preparing() ? spawn_queue_->accept_callback(callback->slot) : std::nullopt;
   if (!subtree) {
@@ -272,10 +273,7 @@ void SpawnTree::handle_callback(LinkId link, const Frame& frame) {
                                 .incarnation = callback->incarnation,
                                 .is_complete = assignment.hosts.empty(),
                                 .confirmed_round = requested_round_});
-
-  wire::LaunchProgressT progress;
-  progress.callbacks.push_back(std::make_unique<wire::CallbackT>(std::move(*callback)));
-  on_progress(std::move(progress));
+  on_progress(make_progress(*callback));
 }
 
 // Returns false, with no effect, if the frame is malformed or concerns another subtree.
@@ -294,9 +292,7 @@ bool SpawnTree::handle_child_frame(Child& child, const Frame& frame) {
   }
   const auto unresponsive_slots = IndexSet::from_wire(progress->unresponsive_slots);
   if (!IndexSet(child.subtree).contains(released_slots | unresponsive_slots)) return false;
-  for (const auto& callback : progress->callbacks) {
-    if (!child.subtree.contains(callback->slot)) return false;
-  }
+  if (!are_callbacks_valid(*progress, child.subtree)) return false;
   child.silent_tick_count = 0;
   child.is_complete = progress->is_complete;
   child.confirmed_round = std::max(child.confirmed_round, progress->confirmed_round);

@@ -13,10 +13,7 @@ constexpr uint32_t kOmittedMachineIndex = UINT32_MAX;
 
 bool is_same_machine(const NodeEntry& left, const NodeEntry& right) {
   return left.machine_index == right.machine_index &&
-         std::ranges::equal(left.endpoint.addresses, right.endpoint.addresses,
-                            [](const wire::IpAddress& first, const wire::IpAddress& second) {
-                              return first.high() == second.high() && first.low() == second.low();
-                            });
+         are_addresses_equal(left.endpoint.addresses, right.endpoint.addresses);
 }
 
 // `previous_entry` is the last one of `columns`, or null to begin a run.
@@ -48,6 +45,13 @@ Frame encode_columns(wire::NodeColumnsT columns, std::span<const NodeEntry> node
 }
 
 }  // namespace
+
+bool are_addresses_equal(std::span<const wire::IpAddress> left,
+                         std::span<const wire::IpAddress> right) {
+  return std::ranges::equal(left, right, [](const auto& first, const auto& second) {
+    return first.high() == second.high() && first.low() == second.low();
+  });
+}
 
 NodeTable::NodeTable(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes,
                      bool is_resident)

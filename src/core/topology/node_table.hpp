@@ -19,6 +19,9 @@ struct NodeEntry {
   uint32_t machine_index = 0;
 };
 
+bool are_addresses_equal(std::span<const wire::IpAddress> left,
+                         std::span<const wire::IpAddress> right);
+
 // The result of the launch's commit phase: identical on every daemon, and extended only by joins.
 // It is read in its wire encoding: 4 bytes per node, plus the addresses once per run of nodes on
 // one machine. A join omits the entries of dead nodes, so the size follows the live ones.

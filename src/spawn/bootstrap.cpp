@@ -43,8 +43,7 @@ net::NetworkOptions make_network_options(const wire::TreeOptionsT& options,
           .incarnation = os::generate_random_id(),
           .interface = options.interface,
           .first_port = options.first_port,
-          .last_port = options.last_port,
-          .probes_launch_links = true};
+          .last_port = options.last_port};
 }
 
 std::vector<std::string> list_own_host_names(const wire::TicketT& ticket) {
@@ -148,6 +147,7 @@ Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_c
   net::NetworkOptions options = make_network_options(*ticket.options, ticket.key);
   options.incarnation = make_daemon_incarnation(ticket, options.incarnation);
   options.own_host_names = list_own_host_names(ticket);
+  options.probes_launch_links = ticket.probes_parent_link;
   if (ticket.is_repeated) options.port_timeout = kOrphanExitTimeout;
   network_ = create_network(main_context, monitor_context, options, std::move(sockets.services));
   spawner_ = create_spawner(main_context, *scheduler_, *ticket.options, ticket.host, {});

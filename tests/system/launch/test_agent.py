@@ -70,17 +70,19 @@ def test_agent_is_contacted_during_the_spawn_delay(network, start_agent, start_j
     wait_until(lambda: f":{PORT}" not in host.run_script("ss -tn state established"), "it closes")
 
 
-def get_launch_segment_size(start_job, host):
-    """Of the connection that has carried the job's incompressible argument to `host`."""
-    script = "ss -tin state established"
-    result = start_job(host.address, "sh", "-c", script, secrets.token_hex(8192)).wait_for_exit()
+def get_launch_segment_size(start_job, host, node_count=64):
+    """Of the connection that has carried the job's incompressible argument to node 0."""
+    script = '[ "$BANYAN_RANK" != 0 ] || ss -tinpO | grep "pid=$BANYAN_DAEMON_PID,"'
+    command = ["sh", "-c", script, secrets.token_hex(8192)]
+    result = start_job(host.address, "--nodes-per-host", node_count, *command).wait_for_exit()
     sockets = re.findall(r" mss:(\d+) .* bytes_received:(\d+)", result.assert_success().stdout)
     return int(max(sockets, key=lambda fields: int(fields[1]))[0])
 
 
-def test_launch_link_has_full_segments(network, start_agent, start_job):
+def test_only_a_large_launch_probes_for_full_segments(network, start_agent, start_job):
     host = network.add_host()
     start_agent(host)
+    assert get_launch_segment_size(start_job, host, node_count=2) <= 536
     assert get_launch_segment_size(start_job, host) > 1400
 
 

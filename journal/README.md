@@ -7,7 +7,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 
 | Decision | Entries |
 |---|---|
-| Daemons start along a tree, and no rank starts before the node table is committed | [spawn tree](spawn-tree.md), [spare nodes](spare-nodes.md), [bad hosts](bad-hosts.md), [growth](growth.md), [shortcut](spawn-shortcut.md), [stalled spawns](stalled-spawns.md) |
+| Daemons start along a tree, and no rank starts before the node table is committed | [spawn tree](spawn-tree.md), [spare nodes](spare-nodes.md), [bad hosts](bad-hosts.md), [growth](growth.md), [shortcut](spawn-shortcut.md), [stalled spawns](stalled-spawns.md), [first rank](first-rank.md) |
 | The control tree is a function of the view, so a repair is only a new view | [control tree](control-tree.md) |
 | Deaths are counted in heartbeat rounds, with a derived bound | [detection](failure-detection.md), [the bound](failure-bound.md) |
 | Suspicion creates bounded work at the root | [mass failure](mass-failure.md), [on VMs](mass-failure-on-vms.md) |

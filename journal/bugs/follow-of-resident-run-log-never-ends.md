@@ -9,4 +9,4 @@ A tester found it.
 
 **Test.** The reproducer `follow_of_resident_run_log_never_ends`.
 
-**Cost.** One optional field. The follower still does not end for a file with no event, or for that of a cold launch whose root was killed.
+**Cost.** One optional field. A file without a last event had [a later fix](follow-outlives-killed-cold-root.md).

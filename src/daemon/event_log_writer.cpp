@@ -121,6 +121,10 @@ void EventLogWriter::access_file() {
   sigfillset(&all_signals);
   ::pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
   if (is_root_) os::end_partial_log_line(directory_.resolve_log_path());
+  const os::FileDescriptor writer_lock =
+      is_root_ && !is_resident_
+          ? os::acquire_liveness_lock(directory_.resolve_log_path(), os::kLogWriterLockId)
+          : os::FileDescriptor();
   os::FileDescriptor tree_file;
   while (true) {
     std::unique_lock lock(mutex_);

@@ -76,6 +76,7 @@ std::optional<EventLine> parse_event_line(std::string_view line) {
   const bool has_status = status != event.end() && status->is_number_integer();
   return EventLine{.time = get_text(event, "time"),
                    .type = get_text(event, "type"),
+                   .source = get_text(event, "source"),
                    .job_id = get_id(event, "job_id"),
                    .submission_id = get_id(event, "submission_id"),
                    .script_job_id = get_id(event, "script_job_id"),

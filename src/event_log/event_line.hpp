@@ -18,6 +18,7 @@ inline constexpr const char* kResultEventType = "job_finished";
 struct EventLine {
   std::string time;
   std::string type;
+  std::string source;  // HOST:PID
   JobId job_id = 0;
   uint64_t submission_id = 0;
   JobId script_job_id = 0;

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 
+#include <asio/ip/host_name.hpp>
 #include <csignal>
 #include <filesystem>
 
@@ -11,6 +12,8 @@
 #include "cli/text/usage_error.hpp"
 #include "cli/watch/log_follower.hpp"
 #include "event_log/event_line.hpp"
+#include "event_log/event_log_directory.hpp"
+#include "os/io/liveness_lock.hpp"
 #include "os/io/log_file.hpp"
 #include "os/io/system_error.hpp"
 
@@ -19,6 +22,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kFilePollInterval{100};
 constexpr uint64_t kPollsPerRootRequest = 10;
+// A launcher takes its lock just after it has created the file.
+constexpr uint64_t kMaxUnlockedPollCount = 20;
 
 std::string format_event(const EventLine& event) {
   std::string subject = event.job_id == 0 ? "" : fmt::format("job {} ", event.job_id);
@@ -56,18 +61,52 @@ void wait_for_next_poll() {
   throw std::system_error(EPIPE, std::generic_category(), "cannot write to stdout");
 }
 
-// Until the run or its tree has ended.
+// The roots of a resident tree hold no lock on its log.
+bool is_log_of_tree(const std::string& path) try {
+  const std::string tree_path = get_tree_file_path(path);
+  if (get_event_log_path(tree_path) != path || !std::filesystem::is_regular_file(tree_path)) {
+    return false;
+  }
+  read_tree_file_without_nodes(tree_path);
+  return true;
+} catch (const UsageError&) {
+  return false;
+}
+
+// Until the last event, or until the writers have exited without one. The lack of their lock proves
+// that only where it would be visible: some file systems have no locks, or none between hosts.
 void follow_file(const std::string& path, bool is_json) {
   if (!std::filesystem::is_regular_file(path)) throw UsageError("{} is not a file", path);
-  LogTail tail([file_path = std::filesystem::canonical(path)](size_t size_bytes) {
+  const std::string file_path = std::filesystem::canonical(path);
+  LogTail tail([&](size_t size_bytes) {
     return os::read_single_log_file(file_path, size_bytes == 0 ? os::kMaxLogFileBytes : size_bytes);
   });
+  const bool has_locks =
+      static_cast<bool>(os::acquire_liveness_lock(file_path, os::kLogWriterLockId + 1));
+  const std::string own_source = asio::ip::host_name() + ':';
+  bool has_seen_lock = false;
+  bool has_events = false;
+  bool is_writer_remote = false;
+  uint64_t unlocked_poll_count = 0;
   for (EventFilter filter;; wait_for_next_poll()) {
+    const bool is_locked = !os::wait_for_liveness_lock_release(file_path, os::kLogWriterLockId, {});
+    has_seen_lock |= is_locked;
     const std::set<std::string> lines = filter.select_new_lines(tail.read_new_content());
     print_events(lines, is_json);
-    if (lines.empty()) continue;
-    const EventLine event = parse_event_line(*lines.rbegin()).value_or(EventLine{});
-    if (event.is_last || event.type == "tree_stopped") return;
+    if (!lines.empty()) {
+      const EventLine event = parse_event_line(*lines.rbegin()).value_or(EventLine{});
+      if (event.is_last || event.type == "tree_stopped") return;
+      // The first event is the root's. Other hosts' daemons append too.
+      if (!std::exchange(has_events, true)) {
+        is_writer_remote =
+            !parse_event_line(*lines.begin()).value_or(EventLine{}).source.starts_with(own_source);
+      }
+    }
+    unlocked_poll_count = is_locked || !lines.empty() ? 0 : unlocked_poll_count + 1;
+    if (unlocked_poll_count >= kMaxUnlockedPollCount && has_locks &&
+        (has_seen_lock || !is_writer_remote) && !is_log_of_tree(file_path)) {
+      return;
+    }
   }
 }
 

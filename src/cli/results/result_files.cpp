@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <filesystem>
+
 #include "cli/results/trace.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
+#include "os/io/liveness_lock.hpp"
+#include "os/io/log_file.hpp"
 
 namespace banyan::cli {
 
@@ -13,6 +17,9 @@ ResultFiles::ResultFiles(const RunRequest& request, const OutputFiles& output_fi
   if (request.report_path) report.emplace("--report", *request.report_path, time_limit);
   if (request.trace_path) trace.emplace("--trace", *request.trace_path, time_limit);
   if (request.log_path) log.emplace("--log", *request.log_path, time_limit);
+  if (log && std::filesystem::is_regular_file(*request.log_path)) {
+    log_lock = os::acquire_liveness_lock(*request.log_path, os::kLogWriterLockId);
+  }
   if (report) report->check_separate(output_files, trace);
   if (trace) trace->check_separate(output_files, log);
   if (log) log->check_separate(output_files, report);

@@ -20,6 +20,7 @@ struct ResultFiles {
   std::optional<ReportFile> report;
   std::optional<ReportFile> trace;
   std::optional<ReportFile> log;
+  os::FileDescriptor log_lock;  // for `log --follow`
 };
 
 // For a run that has failed before its launch: replaces the results of an earlier run. It waits for

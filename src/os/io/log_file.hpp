@@ -11,6 +11,9 @@ namespace banyan::os {
 // More than a root that could not write hands to `banyan stop`.
 inline constexpr size_t kMaxLogFileBytes = size_t{128} << 20;
 
+// The liveness lock that the launcher and a cold root hold on the file of --log.
+inline constexpr uint64_t kLogWriterLockId = 0;
+
 std::string get_previous_log_path(const std::string& path);
 
 // For reading. Follows no symbolic link.

@@ -1,7 +1,6 @@
 #!/bin/bash
 # `log --follow FILE` prints the result of a cold launch that could not start its daemon, and then never returns.
 # CONTROL=1 starts the daemon.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/namespaces.sh"
 options=(--hosts n1 --ssh-command false); is_control && options=(--local-nodes 1)
 "$BANYAN" run "${options[@]}" --log run.log -n 1 true

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A run whose tree has ended leaves its --log empty, and `log --follow` never returns for that file.
 # CONTROL=1 leaves the tree running.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/namespaces.sh"
 "$BANYAN" start --tree a.tree --local-nodes 1 --ppn 1 || exit 2
 is_control || simulate_power_loss

@@ -1,7 +1,6 @@
 #!/bin/bash
 # `log --follow FILE` never returns for the log of a cold launch whose processes were all killed.
 # CONTROL=1 ends the launch with SIGTERM.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/namespaces.sh"
 "$BANYAN" run --local-nodes 1 --log run.log -n 1 sh -c 'touch started; exec sleep 100' & launcher_pid=$!
 wait_until test -e started; wait_until test -s run.log

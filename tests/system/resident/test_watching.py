@@ -3,6 +3,7 @@
 import resource
 import signal
 import subprocess
+import time
 
 import pytest
 from harness import BANYAN, ResidentTree
@@ -49,6 +50,34 @@ def test_follow_ends_with_its_reader(tree):
     assert b"tree_started" in follower.process.stdout.readline()
     follower.process.stdout.close()
     assert follower.wait_for_exit().exit_status == -signal.SIGPIPE
+
+
+def test_follow_continues_while_a_file_may_have_a_writer(banyan, tree, tmp_path):
+    """No file changes for longer than the 2 s after which one without a writer counts as ended."""
+    script = "echo ready; until [ -e release ]; do sleep 0.02; done"
+    jobs = [
+        banyan.start_job("--log", "cold.log", "sh", "-c", script, cwd=tmp_path),
+        tree.start_command("run", "-n", 1, "--log", "resident.log", "sh", "-c", script),
+    ]
+    for job in jobs:
+        job.wait_for_output("ready")
+    (tmp_path / "remote.log").write_text(
+        '{"time":"2027-01-01T00:00:00.000000Z","type":"tree_started","source":"other-host:1"}\n'
+    )
+    followers = [
+        banyan.start_command(BANYAN, "log", "--follow", tmp_path / f"{name}.log")
+        for name in ("cold", "resident", "tree", "remote")
+    ]
+    time.sleep(3)
+    assert [follower.process.poll() for follower in followers] == [None] * 4
+    (tmp_path / "release").touch()
+    for job in jobs:
+        job.wait_for_exit().assert_success()
+    tree.run_command("stop").assert_success()
+    for follower in followers[:3]:
+        assert "job_finished" in follower.wait_for_exit().assert_success().stdout
+    followers[3].process.terminate()
+    followers[3].wait_for_exit()
 
 
 def test_follow_ends_with_a_cold_launch(banyan, tmp_path):

@@ -229,12 +229,14 @@ class JoinAttempt {
 
 }  // namespace
 
-int execute_add_nodes_command(const std::string& tree_path, const AddNodesRequest& request) {
+int execute_add_nodes_command(const std::string& given_tree_path, const AddNodesRequest& request) {
   if (request.hosts.empty() == !request.local_node_count) {
     throw UsageError("give either HOSTS or --local-nodes");
   }
   std::signal(SIGPIPE, SIG_IGN);
   os::raise_descriptor_limit();
+  const std::string tree_path =
+      given_tree_path.empty() ? "" : std::filesystem::absolute(given_tree_path);
   TreeClient tree(tree_path);
   wire::TreeSpecT spec;
   spec.options = std::make_unique<wire::TreeOptionsT>(
@@ -260,6 +262,9 @@ int execute_add_nodes_command(const std::string& tree_path, const AddNodesReques
                             IndexSet::from_wire(description.dead_nodes).size(), nodes.size())) {
     throw std::runtime_error(*reason);
   }
+  // The ssh command and its arguments may be relative paths. This host may lack that directory.
+  std::error_code ignored_error;
+  std::filesystem::current_path(spec.options->ssh_directory, ignored_error);
   // Their links belong to the client's event loop.
   std::deque<JoinAttempt> attempts;
   bool have_all_joined = true;

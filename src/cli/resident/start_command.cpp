@@ -128,6 +128,9 @@ int execute_start_command(const std::string& tree_path, const StartRequest& requ
   const std::string log_path = get_event_log_path(file_path);
   check_event_log_path(log_path);
   spec.options->event_log_path = log_path;
+  if (std::error_code error; spec.options->spawn_method == wire::SpawnMethod::Ssh) {
+    spec.options->ssh_directory = std::filesystem::current_path(error);
+  }
   const QueueTakeover takeover(
       file_path, load_queue ? std::optional(load_queue(file_path)) : std::nullopt, spec);
   wait_for_tree(fork_root(entry_points, spec).socket, file_path, takeover);

@@ -1,6 +1,5 @@
 #!/bin/bash
 # `nodes add` resolves the relative --ssh-command of `start` in its own directory. CONTROL=1 gives an absolute path.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/hosts.sh"
 create_hosts 2; start_sshd
 printf '#!/bin/sh\nexec %s "$@"\n' "$SSH" >site_ssh && chmod +x site_ssh && mkdir other || exit 2

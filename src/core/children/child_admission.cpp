@@ -184,10 +184,12 @@ std::vector<FreeSlots> ChildAdmission::list_free_slots(JobId owner_id, const Own
     const uint32_t excess_count = get_excess(owner.pool.get_rank_count(node), slot_count);
     add_slots(SlotKind::kHeld,
               get_excess(owned_count, get_count(usage.live_counts, node) + excess_count));
-    if (owner.pool.get_drained_nodes().contains(node)) continue;
+    const bool is_drained = owner.pool.get_drained_nodes().contains(node);
+    if (is_drained && owned_count == 0) continue;
     SlotKind kind = owned_count == 0 ? SlotKind::kOtherNode : SlotKind::kOwnNode;
     if (slot_count >= kMaxRanksPerNode) kind = SlotKind::kUnlimited;
     if (spare_nodes.contains(node)) kind = SlotKind::kSpareNode;
+    if (is_drained) kind = SlotKind::kDrainedNode;
     add_slots(kind, get_excess(slot_count, owner.pool.get_rank_count(node)));
   }
   return slots;

@@ -15,6 +15,7 @@ enum class SlotKind : uint8_t {
   kOtherNode,  // free, on another node with a slot count
   kUnlimited,  // on a node without a slot count
   kSpareNode,
+  kDrainedNode,  // of the owner, for which the drain must wait anyway
   kSilentNode,
 };
 

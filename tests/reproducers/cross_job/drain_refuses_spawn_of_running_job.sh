@@ -1,7 +1,6 @@
 #!/bin/bash
 # All nodes are drained, as before an upgrade, so that the running jobs can finish. A running job's spawn is then refused,
 # although its own node has a free slot. CONTROL=1 omits the drain.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/cross_job.sh"
 build_pmix_program spawn_command
 start_tree --local-nodes 1 --ppn 2

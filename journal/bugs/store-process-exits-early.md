@@ -5,4 +5,4 @@
 - **Fix.** It exits for a claim, a stop or another queue. Refusals end it only if it has never had to write.
 - **Test.** The reproducers `queue_store/store_outage_at_failover_ends_writer` and `queue_store/rejected_connections_end_store_writer`.
 - **Cost.** After the death of a tree for which it has written, it remains until `stop` or `start`.
-- **Limit.** A firewall that rejects it during the first failover still ends it.
+- **Limit.** A firewall that rejects it during the first failover still ended it, until [a later fix](firewall-at-failover-ends-store-writer.md).

@@ -81,7 +81,6 @@ int run_store_process(const TreeFile& tree, const QueueOwner& owner) {
   // A silent tree may return at any time, unless it no longer has a queue.
   auto check_time = std::chrono::steady_clock::now();
   bool is_connected = false;
-  bool has_written = false;
   const auto exit_unless_owner = [&] {
     if (is_connected || std::chrono::steady_clock::now() < check_time + kOwnerCheckInterval) return;
     check_time = std::chrono::steady_clock::now();
@@ -101,16 +100,11 @@ int run_store_process(const TreeFile& tree, const QueueOwner& owner) {
       current_client = &client;
       serve_updates(
           client,
-          [&](const QueueUpdate& update) {
-            has_written = true;
-            return writer.write_update(find_tree_path(), update);
-          },
+          [&](const QueueUpdate& update) { return writer.write_update(find_tree_path(), update); },
           [](const Frame& frame) { return frame.type == kFrameType<wire::TreeStopped>; });
       return 0;
     } catch (const TreeLostError& error) {
-      // A firewall may have sent the refusals, and this tree depends on the process.
-      const bool may_be_needed = has_written && !error.is_stop_confirmed;
-      if (error.is_refused_or_gone() && !may_be_needed) return 0;
+      if (error.state == TreeLostError::State::kGone) return 0;
     }
     std::this_thread::sleep_for(kSearchInterval);
     if (has_lost_queue(find_tree_path(), tree, owner)) return 0;

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The hosts cannot reach the store, and the launch host rejects its own connections for 6 s from the root's first crash.
 # banyan-store exits, and no queued job ever starts again. CONTROL=1 omits the firewall.
-# Known issue: see docs/known-issues.md.
 . "$(dirname "$0")/../support/resident_tree.sh"
 create_hosts 3; start_agents
 mkdir disk && mount -t tmpfs tmpfs disk || exit 2  # only on the launch host

@@ -25,6 +25,7 @@ struct JobEvent {
   JobId job_id = 0;
   uint64_t submission_id = 0;
   bool is_result = false;
+  std::string type;
 };
 
 std::vector<JobEvent> read_job_events(const std::string& path) {
@@ -33,7 +34,8 @@ std::vector<JobEvent> read_job_events(const std::string& path) {
   for (std::string line; std::getline(stream, line);) {
     const auto event = parse_event_line(line);
     if (!event || event->job_id == 0) continue;
-    events.push_back({line, event->job_id, event->submission_id, event->type == kResultEventType});
+    events.push_back(
+        {line, event->job_id, event->submission_id, event->type == kResultEventType, event->type});
   }
   return events;
 }
@@ -51,8 +53,10 @@ std::string select_retained_lines(const std::string& path, size_t free_bytes) {
     if (!finished_jobs.contains(event.job_id)) active_submissions.insert(event.submission_id);
   }
   std::set<std::string> current_lines;
+  std::set<std::pair<JobId, std::string>> current_types;
   for (JobEvent& event : read_job_events(path)) {
     active_submissions.insert(event.submission_id);
+    current_types.emplace(event.job_id, event.type);
     current_lines.insert(std::move(event.line));
   }
   active_submissions.erase(0);
@@ -60,6 +64,11 @@ std::string select_retained_lines(const std::string& path, size_t free_bytes) {
   // Unfinished jobs come first, and the newest of them: each line starts with its time, and the
   // jobs of dead trees never finish.
   std::ranges::sort(events, std::greater<>(), &JobEvent::line);
+  // A new root repeats recent events with another time and source. Those come last.
+  std::ranges::stable_partition(events, [&](const JobEvent& event) {
+    return current_lines.contains(event.line) ||
+           !current_types.contains({event.job_id, event.type});
+  });
   std::string lines;
   size_t retained_bytes = 0;
   for (const bool is_finished : {false, true}) {

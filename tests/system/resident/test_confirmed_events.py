@@ -116,6 +116,26 @@ def test_stop_on_a_copy_reports_a_failed_append_to_the_original_log(banyan, tree
     assert f'"job_finished","job_id":"{job_id}"' in result.stderr
 
 
+def test_rotation_prefers_events_that_a_successor_has_not_repeated(tree):
+    """Under the file size limit, only a part of the older file fits beside the current one."""
+
+    def format_submissions(job_ids, year):
+        common_fields = {"time": f"{year}-01-01T00:00:00.000000Z", "type": "job_submitted"}
+        events = (common_fields | {"job_id": str(id_), "message": "x" * 1000} for id_ in job_ids)
+        return "".join(json.dumps(event, separators=(",", ":")) + "\n" for event in events)
+
+    log_path, previous_path = tree.directory / "tree.log", tree.directory / "tree.log.1"
+    tree.find_root().rlimit(resource.RLIMIT_FSIZE, (512 << 10, resource.RLIM_INFINITY))
+    previous_path.write_text(format_submissions(range(1000, 1300), 2020))
+    inode = log_path.stat().st_ino
+    with log_path.open("a") as log:
+        log.write(format_submissions(range(1100, 1400), 2021))
+    tree.run_command("run", "-n", 1, "true").assert_success()
+    wait_until(lambda: previous_path.stat().st_ino == inode, "the log is rotated")
+    job_ids = {int(event["job_id"]) for event in read_events(previous_path, "job_submitted")}
+    assert job_ids == set(range(1000, 1400))
+
+
 def test_loser_of_concurrent_starts_logs_nothing(banyan, tmp_path):
     command = [BANYAN, "start", "--tree", tmp_path / "tree", "--local-nodes", 8]
     starters = [banyan.start_command(*command, "--spawn-delay", "50ms") for _ in range(2)]

@@ -27,6 +27,11 @@ class SimulatedBackup {
   const BackupServer& get_server() const { return *server_; }
   size_t get_link_count() const { return node_ends_.size(); }
   uint64_t get_sent_bytes() const { return server_end_.sent_bytes; }
+  uint64_t get_received_bytes() const {
+    uint64_t byte_count = 0;
+    for (const End& end : ends_) byte_count += end.sent_bytes;
+    return byte_count;
+  }
   // Drops every frame from now on, or no further one.
   void set_silent(bool is_silent) { is_silent_ = is_silent; }
   // The frames of a pause wait for its end, as in the kernel.

@@ -100,6 +100,11 @@ bool BackupClient::has_refused_upload(const FenceId& id) const {
   return entry != jobs_.end() && entry->second.refused_fences.contains(id);
 }
 
+bool BackupClient::has_lost_link(const FenceId& id) const {
+  const auto entry = jobs_.find(id.job_id);
+  return entry != jobs_.end() && entry->second.interrupted_fences.contains(id);
+}
+
 void BackupClient::update_behind(JobState& state) {
   if (!state.is_behind) return;
   const auto& uploads = state.session.pending_uploads;
@@ -145,6 +150,7 @@ void BackupClient::erase_uploads(const FenceId& id) {
   if (entry == jobs_.end()) return;
   Session& session = entry->second.session;
   entry->second.stored_owners.erase(id);
+  entry->second.interrupted_fences.erase(id);
   for (auto* uploads : {&session.pending_uploads, &session.stored_uploads}) {
     uploads->erase(uploads->lower_bound({id, 0}), uploads->upper_bound({id, kRootNode}));
   }
@@ -197,11 +203,13 @@ void BackupClient::send_offers(Session& session) {
 }
 
 void BackupClient::repeat_frames(Session& session) {
-  for (auto& [key, upload] : session.pending_uploads) upload.is_offered = false;
   send_offers(session);
   for (auto& [request, reply_count] : session.reply_counts) {
     reply_count = 1;
     queue_request(session, request);
+  }
+  for (const JobId job_id : session.job_ids) {
+    if (!jobs_.at(job_id).interrupted_fences.empty()) callbacks_.on_state_changed(job_id);
   }
 }
 
@@ -217,6 +225,10 @@ void BackupClient::on_link_closed(LinkId link, CloseReason reason, const std::st
   const bool was_waiting = session->is_waiting();
   session->unsent_requests.clear();
   session->pending_uploads.merge(session->stored_uploads);
+  for (auto& [key, upload] : session->pending_uploads) {
+    upload.is_offered = false;
+    jobs_.at(key.first.job_id).interrupted_fences.insert(key.first);
+  }
   for (const JobId job_id : session->job_ids) jobs_.at(job_id).stored_owners.clear();
   session->link.handle_close(reason, was_waiting);
 }
@@ -227,12 +239,16 @@ void BackupClient::on_frame(LinkId link, const Frame& frame) {
 
 // A grant that a new link repeats is no progress: that link may again lose all large segments.
 void BackupClient::handle_grant(Session& session, const wire::BackupGrantT& grant) {
+  if (grant.slices.end() == 0) {
+    session.link.record_progress();
+    return;
+  }
   const FenceId id = decode_fence_id(grant.id);
   const auto entry = session.pending_uploads.find({id, grant.slices.owner()});
   if (entry == session.pending_uploads.end()) return;
   Upload& upload = entry->second;
   const uint32_t end = std::min(grant.slices.end(), upload.contribution.slice_count);
-  const bool is_progress = end == 0 || end > upload.granted_count;
+  const bool is_progress = end > upload.granted_count;
   upload.granted_count = std::max(upload.granted_count, end);
   for (uint32_t index = grant.slices.first(); index < end; ++index) {
     session.link.send_frame(make_slice_frame(jobs_.at(id.job_id).store, id, grant.slices.owner(),

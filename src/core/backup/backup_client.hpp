@@ -1,6 +1,6 @@
 // A node's uploads to the backups of its jobs (backup_server.hpp), and its requests to them. A
 // gateway uploads the contributions of its group (stream_layout.hpp), so other nodes connect only
-// to read, or to replace a dead gateway.
+// to read, or as substitutes (stream_repairer.hpp).
 //
 // An upload lasts until erase_uploads. Each new link offers it again, whether it was stored or not,
 // so a backup that has replaced a dead one receives every contribution.
@@ -30,7 +30,7 @@ class BackupClient : private LinkHandler {
     std::function<void(const Frame&)> on_reply;
     // The backup lacks the contributions of these owners, and has dropped the requests for them.
     std::function<void(const FenceId&, const IndexSet& owners)> on_miss;
-    // The result of get_state or can_upload may have changed.
+    // The result of get_state, can_upload or has_lost_link may have changed.
     std::function<void(JobId)> on_state_changed;
   };
 
@@ -57,6 +57,8 @@ class BackupClient : private LinkHandler {
   bool is_behind(JobId job_id) const;
   // Whether the backup has lacked the memory for a contribution to the fence `id`.
   bool has_refused_upload(const FenceId& id) const;
+  // Whether a link has closed since an upload to the fence `id` began, as at the backup's death.
+  bool has_lost_link(const FenceId& id) const;
 
   // Ignores a repeated call.
   void start_upload(const FenceId& id, NodeIndex owner, std::span<const StoredSlice> slices);
@@ -110,6 +112,7 @@ class BackupClient : private LinkHandler {
     Session& session;
     std::map<FenceId, IndexSet> stored_owners;  // as in Session::stored_uploads
     std::set<FenceId> refused_fences;
+    std::set<FenceId> interrupted_fences;
     bool is_behind = false;
   };
 

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxGrantBytes = size_t{512} << 10;
 // The uploads of one link are granted together up to this, so that they share packets.
 constexpr size_t kMaxLinkBatchBytes = size_t{1} << 20;
+// After so many intervals without a slice, another link may take over a contribution.
+constexpr uint32_t kMaxStalledIntervalCount = 10;
 constexpr uint32_t kIntervalsPerEmptyGrant = 40;
 constexpr uint32_t kIntervalsPerEarlyReceipt = 20;
 // A job that has not fenced by then gains little from the preallocation, or needs no backup.
@@ -118,10 +120,14 @@ void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
     end_upload(key, /*is_stored=*/true);
     return;
   }
-  uploads_[key] = {.granted_count = static_cast<uint32_t>(contribution.slices.size())};
-  if (!queued_uploads_.contains(link)) queued_links_.push_back(link);
-  queued_uploads_[link].push_back(key);
+  uploads_[key] = {};
+  queue_upload(key);
   window_timer_.start_unless_pending(UploadWindow::kInterval, [this] { update_window(); });
+}
+
+void BackupServer::queue_upload(const UploadKey& key) {
+  if (!queued_uploads_.contains(key.link)) queued_links_.push_back(key.link);
+  queued_uploads_[key.link].push_back(key);
 }
 
 void BackupServer::handle_chunk(LinkId link, const wire::TransferChunkT& chunk,
@@ -143,6 +149,7 @@ void BackupServer::handle_chunk(LinkId link, const wire::TransferChunkT& chunk,
       return;
     }
     contribution.slices.push_back(slices->front());
+    sources_[{key.id, key.owner}] = {link, window_.get_interval_count()};
     job.expected_bytes -= std::min<size_t>(job.expected_bytes, contribution.mean_slice_size);
   }
   if (contribution.is_complete()) {
@@ -173,15 +180,29 @@ void BackupServer::send_receipts(LinkId link) {
 
 void BackupServer::grant_slices() {
   while (!queued_links_.empty() && !window_.is_full()) {
-    std::list<UploadKey>& keys = queued_uploads_[queued_links_.front()];
+    const LinkId link = queued_links_.front();
+    queued_links_.pop_front();
+    std::list<UploadKey>& keys = queued_uploads_[link];
     for (size_t batch_bytes = 0; batch_bytes < kMaxLinkBatchBytes && !keys.empty();
          keys.pop_front()) {
       batch_bytes += send_grant(keys.front());
     }
-    if (!keys.empty()) continue;
-    queued_uploads_.erase(queued_links_.front());
-    queued_links_.pop_front();
+    if (keys.empty()) {
+      queued_uploads_.erase(link);
+    } else {
+      queued_links_.push_back(link);
+    }
   }
+}
+
+bool BackupServer::claim_contribution(const UploadKey& key) {
+  Source& source = sources_[{key.id, key.owner}];
+  if (source.link != key.link && uploads_.contains({source.link, key.id, key.owner}) &&
+      window_.get_interval_count() - source.progress_interval < kMaxStalledIntervalCount) {
+    return false;
+  }
+  source = {key.link, window_.get_interval_count()};
+  return true;
 }
 
 size_t BackupServer::send_grant(const UploadKey& key) {
@@ -189,6 +210,15 @@ size_t BackupServer::send_grant(const UploadKey& key) {
   if (entry == uploads_.end()) return 0;
   auto& [granted_count, grant_interval] = entry->second;
   const Contribution& contribution = jobs_.at(key.id.job_id).contributions[key.id][key.owner];
+  if (contribution.is_complete()) {
+    end_upload(key, /*is_stored=*/true);
+    return 0;
+  }
+  if (!claim_contribution(key)) {
+    deferred_uploads_.push_back(key);
+    return 0;
+  }
+  granted_count = std::max<uint32_t>(granted_count, contribution.slices.size());
   const uint32_t count =
       std::min<size_t>(contribution.slice_count - granted_count,
                        1 + kMaxGrantBytes / (size_t{contribution.mean_slice_size} + 1));
@@ -205,10 +235,7 @@ size_t BackupServer::send_grant(const UploadKey& key) {
 
 void BackupServer::send_empty_grants() {
   for (const auto& [link, keys] : queued_uploads_) {
-    for (const UploadKey& key : keys) {
-      const wire::BackupGrantT grant{.id = encode_fence_id(key.id), .slices = {key.owner, 0, 0}};
-      transport_.send_frame(link, make_frame(grant));
-    }
+    transport_.send_frame(link, make_frame(wire::BackupGrantT{}));
   }
 }
 
@@ -217,8 +244,12 @@ void BackupServer::update_window() {
   if (window_.get_interval_count() % kIntervalsPerEarlyReceipt == 0) {
     while (!unsent_receipts_.empty()) send_receipts(unsent_receipts_.begin()->first);
   }
-  grant_slices();
+  if (uploads_.empty()) sources_.clear();
+  for (const UploadKey& key : std::exchange(deferred_uploads_, {})) {
+    if (uploads_.contains(key)) queue_upload(key);
+  }
   if (window_.get_interval_count() % kIntervalsPerEmptyGrant == 0) send_empty_grants();
+  grant_slices();
   if (!uploads_.empty()) window_timer_.start(UploadWindow::kInterval, [this] { update_window(); });
 }
 

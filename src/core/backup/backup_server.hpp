@@ -1,7 +1,7 @@
 // The one complete copy of the streamed tables of a launcher's jobs. It runs in a process of its
 // own on the launcher's host, which those jobs cannot outlive, and decides nothing.
 //
-//   node -> backup  BackupOffer    a contribution to a fence, of the node or of its group
+//   node -> backup  BackupOffer    a contribution to a fence, which the node holds
 //   backup -> node  BackupGrant    the slices that fit the window of all uploads (UploadWindow)
 //   node -> backup  TransferChunk  those slices
 //   backup -> node  BackupReceipt  the contribution is stored, or exceeds the memory limit
@@ -9,7 +9,8 @@
 //                                  frames for whole contributions, within a window (ReplyQueue)
 //   backup -> node  BackupMiss     the answer for contributions that it lacks
 //
-// Every request is idempotent.
+// Every request is idempotent. Several holders may offer a contribution. One link at a time gets
+// its grants, and another takes over if that stalls.
 #pragma once
 
 #include <deque>
@@ -60,6 +61,11 @@ class BackupServer : private LinkHandler {
     uint32_t grant_interval = 0;  // of the window, at the last grant
   };
 
+  struct Source {
+    LinkId link = 0;
+    uint32_t progress_interval = 0;  // of the window, at the last grant or slice
+  };
+
   void on_link_connected(LinkId /*link*/) override {}
   void on_frame(LinkId link, const Frame& frame) override;
   void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
@@ -68,6 +74,7 @@ class BackupServer : private LinkHandler {
   std::unique_ptr<JobStore> create_store(uint32_t rank_count);
   void drop_spare_store();
   void handle_offer(LinkId link, const wire::BackupOfferT& offer);
+  void queue_upload(const UploadKey& key);
   void handle_chunk(LinkId link, const wire::TransferChunkT& chunk, const Frame& frame);
   // Charges the job for expected_bytes beside what it stores. Returns false at the limit.
   bool charge_job(JobBackup& job, size_t expected_bytes);
@@ -76,6 +83,8 @@ class BackupServer : private LinkHandler {
   void end_upload(const UploadKey& key, bool is_stored);
   void send_receipts(LinkId link);
   void grant_slices();
+  // Returns false while another link delivers the contribution.
+  bool claim_contribution(const UploadKey& key);
   // Returns the number of bytes that it has granted.
   size_t send_grant(const UploadKey& key);
   // Shows the nodes whose uploads are queued that the backup is not silent.
@@ -95,6 +104,8 @@ class BackupServer : private LinkHandler {
   // The uploads that may have slices that are not granted. A link's later offers join its first.
   std::map<LinkId, std::list<UploadKey>> queued_uploads_;
   std::deque<LinkId> queued_links_;  // in the order of service; may have closed
+  std::map<std::pair<FenceId, NodeIndex>, Source> sources_;  // by fence and owner
+  std::vector<UploadKey> deferred_uploads_;  // for another source, until the next interval
   UploadWindow window_;
   Timer window_timer_;
   JobBackup spare_;  // of preallocate_store

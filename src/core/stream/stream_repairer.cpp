@@ -60,23 +60,18 @@ void StreamRepairer::update_primaries() {
   // Only gateways are holders.
   if (layout_.group.empty() && dead_gateways.size() < kHolderCount) return;
   std::vector<IndexRange> unheld_groups;
-  std::vector<IndexRange> inherited_groups;
   for (const NodeIndex gateway : dead_gateways.to_vector()) {
-    const std::vector<NodeIndex> holders = layout_.ring.select_holders(gateway);
-    const auto primary = std::ranges::find_if_not(
-        holders, [&](NodeIndex holder) { return dead_nodes.contains(holder); });
-    if (primary != holders.end() && *primary != self) continue;
-    (primary == holders.end() ? unheld_groups : inherited_groups)
-        .push_back(layout_.routes.find_group_range(gateway));
+    if (std::ranges::all_of(layout_.ring.select_holders(gateway),
+                            [&](NodeIndex holder) { return dead_nodes.contains(holder); })) {
+      unheld_groups.push_back(layout_.routes.find_group_range(gateway));
+    }
   }
   unheld_owners_ = IndexSet::from_ranges(std::move(unheld_groups)) & plan_.owners;
   if (!plan_.has_backup) return;
 
-  IndexSet owners = IndexSet::from_ranges(std::move(inherited_groups)) & plan_.owners;
   for (const NodeIndex owner : unheld_owners_.to_vector()) {
-    if (select_substitute(owner) == self) owners.insert(owner);
+    if (select_substitute(owner) == self) upload_contribution(owner);
   }
-  for (const NodeIndex owner : owners.to_vector()) upload_contribution(owner);
   backup_.flush_offers(plan_.id.job_id);
   unrequested_owners_ = awaited_owners_;
   pull_timer_.start_unless_pending(kPullDelay, [this] { pull_next_contribution(); });
@@ -119,11 +114,31 @@ void StreamRepairer::handle_backup_miss(const IndexSet& owners) {
   pull_next_contribution();
 }
 
-// The report is repeated, because a failover can lose the root's answer.
+// Only a node with an upload notices the backup's death, so a holder without one starts at once.
+void StreamRepairer::upload_copies() {
+  if (has_uploaded_copies_ ||
+      !(backup_.has_lost_link(plan_.id) || (layout_.group & plan_.owners).empty())) {
+    return;
+  }
+  has_uploaded_copies_ = true;
+  for (const auto& [owner, source] : layout_.copies) {
+    if (const std::vector<StoredSlice>* slices = exchange_.find_contribution(plan_.id, owner)) {
+      backup_.start_upload(plan_.id, owner, *slices);
+    }
+  }
+}
+
 void StreamRepairer::handle_backup_state() {
+  if (!plan_.has_backup) return;
+  upload_copies();
+  request_collection();
+}
+
+// The report is repeated, because a failover can lose the root's answer.
+void StreamRepairer::request_collection() {
   const bool lacks_backup = backup_.get_state(plan_.id.job_id) == BackupState::kSilent ||
                             backup_.has_refused_upload(plan_.id);
-  if (!plan_.has_backup || !lacks_backup || !plan_.can_store_table || report_timer_.is_pending()) {
+  if (!lacks_backup || !plan_.can_store_table || report_timer_.is_pending()) {
     return;
   }
   tree_.reporter.send_report(
@@ -131,7 +146,7 @@ void StreamRepairer::handle_backup_state() {
                                      .nodes = plan_.nodes.to_wire(),
                                      .level = wire::DemandLevel::WithoutBackup}));
   report_timer_.start(BackupLink::kSilenceTimeout, [this] {
-    if (exchange_.get_missing_count(plan_.id) > unheld_owners_.size()) handle_backup_state();
+    if (exchange_.get_missing_count(plan_.id) > unheld_owners_.size()) request_collection();
   });
 }
 

@@ -1,13 +1,13 @@
-// Keeps each contribution of a successful stream both in the backup and on a live node, its
-// primary. Whichever of the two is lost is restored from the other, without waiting for a get.
+// Keeps each contribution of a successful stream both in the backup and on a live node. Whichever
+// of the two is lost is restored from the other, without waiting for a get.
 //
-//   the backup dies      the launcher replaces it, and the primaries upload again (BackupClient)
-//   a primary dies       the next live holder becomes the primary
-//   all holders die      a substitute becomes the primary, and pulls the backup's copy
+//   the backup dies      the launcher replaces it, and all holders offer their copies, so that a
+//                        silent or dead one delays no upload
+//   all holders die      a substitute pulls the backup's copy
 //   the backup is silent the nodes collect the table, if their stores have space for it. The same
 //   or lacks the memory  backup is used again once it answers
 //
-// Each node derives the primaries from the view. One of them also monitors the backup.
+// Each node derives the substitutes from the view. One node monitors the backup.
 #pragma once
 
 #include "core/backup/backup_client.hpp"
@@ -28,7 +28,7 @@ class StreamRepairer {
 
   // The owners whose holders are all dead. It follows a view after a short delay.
   const IndexSet& get_unheld_owners() const { return unheld_owners_; }
-  // The primary of an owner whose holders are all dead. It changes only when it dies.
+  // The node that holds the contribution of an owner whose holders are all dead. It changes only when it dies.
   NodeIndex select_substitute(NodeIndex owner) const;
 
   // The other handlers run only after this one.
@@ -41,6 +41,8 @@ class StreamRepairer {
  private:
   void update_primaries();
   void upload_contribution(NodeIndex owner);
+  void upload_copies();
+  void request_collection();
   void pull_next_contribution();
 
   ControlTree& tree_;
@@ -50,9 +52,10 @@ class StreamRepairer {
   const StreamLayout& layout_;
   std::function<bool()> can_store_contribution_;
   IndexSet unheld_owners_;
-  IndexSet awaited_owners_;  // whose primary is this node, which lacks their contributions
+  IndexSet awaited_owners_;  // whose substitute is this node, which lacks their contributions
   IndexSet unrequested_owners_;
   std::optional<NodeIndex> requested_owner_;
+  bool has_uploaded_copies_ = false;
   Timer primary_timer_;
   Timer pull_timer_;
   Timer report_timer_;

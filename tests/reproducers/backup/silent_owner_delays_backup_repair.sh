@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Node 1 freezes, and the backup is killed. 2.5 s later the 15 other holders of node 1's value are killed.
 # The survivors must read every fenced value. With CONTROL=1 node 1 does not freeze, and is killed with the others.
 . "$(dirname "$0")/../support/namespaces.sh"

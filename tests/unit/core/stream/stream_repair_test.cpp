@@ -44,6 +44,36 @@ TEST_F(StreamRepairTest, OtherHoldersUploadForDeadGateways) {
   EXPECT_EQ(get_backup_bytes(), stored_bytes);
 }
 
+TEST_F(StreamRepairTest, OtherHoldersUploadForSilentOwnersWithoutDuplicates) {
+  for (const uint32_t owner_count : {1U, kNodeCount}) {
+    start_cluster(1);
+    for (Rank rank = 0; rank < owner_count; ++rank) put_value(rank, 8 * kNodeBytes);
+    run_fence(all_ranks_, 2s);
+    cluster_->run_for(500ms);
+    const size_t stored_bytes = get_backup_bytes();
+    const size_t received_bytes = cluster_->get_backup().get_received_bytes();
+    cluster_->silence_node(0);
+    replace_backup();
+    cluster_->run_for(500ms);
+    EXPECT_EQ(get_backup_bytes(), stored_bytes);
+    EXPECT_LT(cluster_->get_backup().get_received_bytes() - received_bytes, stored_bytes * 11 / 10);
+  }
+}
+
+TEST_F(StreamRepairTest, AnotherHolderTakesOverAStalledUpload) {
+  run_wireup(1);
+  const size_t stored_bytes = get_backup_bytes();
+  replace_backup();
+  // Node 0 has sent its offer when the first frame reaches the backup.
+  const size_t received_bytes = cluster_->get_backup().get_received_bytes();
+  while (cluster_->get_backup().get_received_bytes() == received_bytes) cluster_->run_for(100us);
+  cluster_->silence_node(0);
+  cluster_->run_for(300ms);
+  EXPECT_LT(get_backup_bytes(), stored_bytes);
+  cluster_->run_for(400ms);
+  EXPECT_EQ(get_backup_bytes(), stored_bytes);
+}
+
 TEST_F(StreamRepairTest, ValuesOutliveTheirHoldersAndThenTheBackup) {
   for (const bool is_replaced : {false, true}) {
     run_wireup(1, kSmallLimitBytes);

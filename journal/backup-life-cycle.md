@@ -39,6 +39,6 @@ The simulator's case `stream-backup-fault` passed 240 seeds. Without the repeate
 
 ## What remains
 
-- A backup that stays frozen is not replaced, so a table that fits no store has only its 16 holders until the backup resumes.
+- A frozen backup is [now replaced](bugs/frozen-backup-is-not-replaced.md), unless it may have the only copy of a value. [Any holder](bugs/silent-owner-delays-backup-repair.md) uploads, and no longer the primary alone.
 - A substitute is a single copy. It is skipped if its store cannot spare the space.
 - A value whose holders die within the repair is lost.

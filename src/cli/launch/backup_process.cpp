@@ -1,5 +1,7 @@
 #include "cli/launch/backup_process.hpp"
 
+#include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -21,6 +23,9 @@ constexpr Duration kMinRestartDelay = std::chrono::milliseconds(25);
 constexpr Duration kMaxRestartDelay = std::chrono::seconds(60);
 // A backup that has run for this long is replaced at once.
 constexpr Duration kStableRunTime = std::chrono::seconds(10);
+// The nodes of the launcher's other jobs report within this time too, because each job probes the
+// backup every 2 s.
+constexpr Duration kProbeTimeout = std::chrono::milliseconds(2500);
 
 // The nodes and a root come first.
 bool has_spare_port(const wire::BackupTicketT& ticket, size_t machine_node_count) {
@@ -76,6 +81,10 @@ void BackupProcess::spawn_process(std::vector<os::DescriptorMapping> descriptors
                   as_string_view(encode_frame(make_frame(ticket_)).get_span()));
   input.write_end = {};
   descriptors.push_back({input.read_end.get(), STDIN_FILENO});
+  auto [own_socket, backup_socket] = os::create_socket_pair();
+  descriptors.push_back({backup_socket.get(), spawn::kBackupProbeDescriptor});
+  probe_socket_ = std::move(own_socket);
+  probe_time_.reset();
   process_ = os::spawn_process({.executable = "/proc/self/exe",
                                 .arguments = {"banyan", std::string(spawn::kBackupSubcommand)},
                                 .environment = os::get_environment(),
@@ -100,6 +109,23 @@ BackupSupervisor::BackupSupervisor(asio::io_context& context, Scheduler& schedul
                                    BackupProcess& backup)
     : scheduler_(scheduler), backup_(backup), exit_descriptor_(context), restart_timer_(scheduler) {
   if (backup_.is_needed_) wait_for_exit();
+}
+
+void BackupSupervisor::handle_late_report(const wire::BackupLateT& report) {
+  if (!exit_descriptor_.is_open()) return;
+  const int socket = backup_.probe_socket_.get();
+  const TimePoint now = scheduler_.get_time();
+  // A failover, or a suspension of this process, may have delayed a report with has_only_copy.
+  const bool follows_gap = now - std::exchange(report_time_, now) >= kProbeTimeout;
+  char byte = 0;
+  if (!backup_.probe_time_ || ::recv(socket, &byte, 1, MSG_DONTWAIT) == 1) {
+    ::send(socket, &byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+    backup_.probe_time_ = now;
+  } else if (report.has_only_copy || follows_gap) {
+    backup_.probe_time_ = now;
+  } else if (now - *backup_.probe_time_ >= kProbeTimeout) {
+    ::syscall(SYS_pidfd_send_signal, exit_descriptor_.native_handle(), SIGKILL, nullptr, 0);
+  }
 }
 
 void BackupSupervisor::wait_for_exit() {

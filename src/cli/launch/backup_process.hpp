@@ -34,6 +34,8 @@ class BackupProcess {
 
   wire::BackupTicketT ticket_;
   std::optional<os::Process> process_;
+  os::FileDescriptor probe_socket_;      // process_ returns each byte
+  std::optional<TimePoint> probe_time_;  // of an unanswered byte
   bool is_needed_ = false;  // a job has its location, and kill_process has not been called
 };
 
@@ -45,6 +47,9 @@ class BackupSupervisor {
   BackupSupervisor(const BackupSupervisor&) = delete;
   BackupSupervisor& operator=(const BackupSupervisor&) = delete;
 
+  // Kills a backup that does not answer this process either, unless a report has has_only_copy.
+  void handle_late_report(const wire::BackupLateT& report);
+
  private:
   void wait_for_exit();
   void schedule_replacement();
@@ -54,6 +59,7 @@ class BackupSupervisor {
   BackupProcess& backup_;
   asio::posix::stream_descriptor exit_descriptor_;  // a pidfd
   TimePoint start_time_;
+  TimePoint report_time_;  // of the last BackupLate
   Duration restart_delay_{};
   Timer restart_timer_;
 };

@@ -82,7 +82,9 @@ RunResult run_cold_launch(LaunchPlan& plan, const EntryPoints& entry_points) {
              if (can_return_before_shutdown(*plan.tree.options, launcher.get_result())) {
                context.stop();
              }
-           }});
+           },
+       .on_backup_late =
+           std::bind_front(&BackupSupervisor::handle_late_report, &backup_supervisor)});
   launcher.submit_jobs();
 
   set_signals_blocked(false);

@@ -125,6 +125,7 @@ void Launcher::add_frame_handlers() {
       [this](const wire::EventLogFailedT&) { result_.has_log_failed = true; });
   dispatcher_.add_handler<wire::NodeSpanT>(
       [this](const wire::NodeSpanT& span) { result_.node_spans.push_back({span}); });
+  dispatcher_.add_handler<wire::BackupLateT>(callbacks_.on_backup_late);
   dispatcher_.add_handler<wire::RootHeartbeat>([](const wire::RootHeartbeat&) {});
 }
 

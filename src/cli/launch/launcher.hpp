@@ -18,6 +18,7 @@
 #include "net/local/frame_stream.hpp"
 #include "wire/dispatcher.hpp"
 #include "wire/job_spec_generated.h"
+#include "wire/stream_generated.h"
 
 namespace banyan::cli {
 
@@ -30,6 +31,7 @@ class Launcher {
     std::function<void()> on_disconnected;
     // All output is written, and the result is final.
     std::function<void()> on_finished;
+    std::function<void(const wire::BackupLateT&)> on_backup_late;
   };
 
   // `root_pid` has the other end of `root_socket`. `plan` must outlive the launcher.

@@ -182,7 +182,9 @@ RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::Submit
   Launcher launcher(context, scheduler, std::move(relay.socket), relay.pid, plan,
                     {.on_root_silent = [&] { ::kill(relay.pid, SIGKILL); },
                      .on_disconnected = [] {},
-                     .on_finished = [&] { context.stop(); }});
+                     .on_finished = [&] { context.stop(); },
+                     .on_backup_late = std::bind_front(&BackupSupervisor::handle_late_report,
+                                                       &backup_supervisor)});
   launcher.submit_jobs();
   set_signals_blocked(false);
   context.run();

@@ -5,6 +5,7 @@
 
 #include "core/base/host_list_encoding.hpp"
 #include "wire/broadcast_generated.h"
+#include "wire/stream_generated.h"
 
 namespace banyan {
 
@@ -18,6 +19,7 @@ JobCoordinator::JobCoordinator(ControlTree& tree, JobTable& job_table, Ports por
     : tree_(tree), job_table_(job_table), ports_(std::move(ports)) {
   add_vote_handlers();
   add_report_handlers();
+  add_forwarding_handlers();
   tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
     // handle_lost_nodes may erase the run.
     for (auto entry = runs_.get_runs().begin(); entry != runs_.get_runs().end();) {
@@ -176,6 +178,25 @@ void JobCoordinator::confirm_truncation(JobId job_id) {
   if (run->truncation_request_time) start_ranks(job_id, *run->truncation_request_time);
 }
 
+void JobCoordinator::add_forwarding_handlers() {
+  auto& reports = tree_.reporter.get_dispatcher();
+  const auto forward_to_launcher = [this](const auto& message) {
+    if (runs_.has_run(message.job_id)) {
+      ports_.send_to_launcher(message.job_id, make_frame(message));
+    }
+  };
+  tree_.mesh.get_dispatcher().add_handler<wire::InputConsumedT>(
+      [=](const Sender&, const wire::InputConsumedT& message) { forward_to_launcher(message); });
+  tree_.mesh.get_dispatcher().add_handler<wire::FilePartRequestT>(
+      [=](const Sender&, const wire::FilePartRequestT& request) { forward_to_launcher(request); });
+  reports.add_handler<wire::BackupLateT>(
+      [=](NodeIndex, const wire::BackupLateT& report) { forward_to_launcher(report); });
+  reports.add_handler<wire::NodeSpan>(
+      [this](NodeIndex, const wire::NodeSpan& span, const Frame& frame) {
+        ports_.send_to_launcher(span.job_id(), frame);
+      });
+}
+
 void JobCoordinator::add_report_handlers() {
   tree_.reporter.set_save_handler([this] { records_.save_failures(); });
   auto& reports = tree_.reporter.get_dispatcher();
@@ -228,19 +249,6 @@ void JobCoordinator::add_report_handlers() {
       launcher_.add_warning(*run, warning.text, IndexSet::from_indexes({origin}));
     }
   });
-  const auto forward_to_launcher = [this](const auto& message) {
-    if (runs_.has_run(message.job_id)) {
-      ports_.send_to_launcher(message.job_id, make_frame(message));
-    }
-  };
-  tree_.mesh.get_dispatcher().add_handler<wire::InputConsumedT>(
-      [=](const Sender&, const wire::InputConsumedT& message) { forward_to_launcher(message); });
-  tree_.mesh.get_dispatcher().add_handler<wire::FilePartRequestT>(
-      [=](const Sender&, const wire::FilePartRequestT& request) { forward_to_launcher(request); });
-  reports.add_handler<wire::NodeSpan>(
-      [this](NodeIndex, const wire::NodeSpan& span, const Frame& frame) {
-        ports_.send_to_launcher(span.job_id(), frame);
-      });
   reports.add_handler<wire::RankOutput>(
       [this](NodeIndex, const wire::RankOutput& output, const Frame& frame) {
         JobRun* run = runs_.find_run(output.job_id());

@@ -55,6 +55,7 @@ class JobCoordinator {
   ChildJobs::Ports make_child_ports();
   void add_vote_handlers();
   void add_report_handlers();
+  void add_forwarding_handlers();
   JobRun& add_run(const Job& job, Duration launch_timeout, Duration age);
   void announce_spec(const JobRun& run, const wire::JobSpecT& spec);
   void handle_prepared_vote(JobRun& run);

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kPrimaryUpdateDelay = std::chrono::milliseconds(250);
 // The gets that have waited for the deaths get the backup's link first.
 constexpr Duration kPullDelay = std::chrono::seconds(1);
+constexpr Duration kLateReportInterval = std::chrono::seconds(1);
 constexpr uint32_t kSubstituteProbeCount = 16;
 
 }  // namespace
@@ -24,7 +25,8 @@ StreamRepairer::StreamRepairer(ControlTree& tree, BlockExchange& exchange, Backu
       can_store_contribution_(std::move(can_store_contribution)),
       primary_timer_(tree.mesh.get_scheduler()),
       pull_timer_(tree.mesh.get_scheduler()),
-      report_timer_(tree.mesh.get_scheduler()) {}
+      report_timer_(tree.mesh.get_scheduler()),
+      late_timer_(tree.mesh.get_scheduler()) {}
 
 NodeIndex StreamRepairer::select_substitute(NodeIndex owner) const {
   const IndexSet& dead_nodes = tree_.mesh.get_view().dead_nodes;
@@ -44,9 +46,15 @@ NodeIndex StreamRepairer::select_substitute(NodeIndex owner) const {
 // The fence's round has started the uploads of the gateways' own groups.
 void StreamRepairer::handle_success() {
   if (plan_.has_backup && layout_.gateways.find_next(0) == tree_.mesh.get_self()) {
-    backup_.start_monitoring(plan_.id.job_id);
+    start_monitoring();
   }
   handle_backup_state();
+}
+
+void StreamRepairer::start_monitoring() {
+  is_monitoring_ = true;
+  backup_.start_monitoring(plan_.id.job_id);
+  report_late_backup();
 }
 
 void StreamRepairer::handle_deaths() {
@@ -78,7 +86,7 @@ void StreamRepairer::update_primaries() {
 
   const IndexSet live_gateways = layout_.gateways - dead_gateways;
   if ((live_gateways.empty() ? plan_.nodes - dead_nodes : live_gateways).find_next(0) == self) {
-    backup_.start_monitoring(plan_.id.job_id);
+    start_monitoring();
   }
 }
 
@@ -132,6 +140,20 @@ void StreamRepairer::handle_backup_state() {
   if (!plan_.has_backup) return;
   upload_copies();
   request_collection();
+  report_late_backup();
+}
+
+void StreamRepairer::report_late_backup() {
+  if (!is_monitoring_ || late_timer_.is_pending() ||
+      backup_.get_state(plan_.id.job_id) == BackupState::kInUse) {
+    return;
+  }
+  const bool has_only_copy = !unheld_owners_.empty();
+  if (has_only_copy || !plan_.can_store_table) {
+    tree_.reporter.send_report(
+        make_frame(wire::BackupLateT{.job_id = plan_.id.job_id, .has_only_copy = has_only_copy}));
+  }
+  late_timer_.start(kLateReportInterval, [this] { report_late_backup(); });
 }
 
 // The report is repeated, because a failover can lose the root's answer.

@@ -6,6 +6,8 @@
 //   all holders die      a substitute pulls the backup's copy
 //   the backup is silent the nodes collect the table, if their stores have space for it. The same
 //   or lacks the memory  backup is used again once it answers
+//   the backup is frozen if they have no space, the launcher replaces it, unless it may have the
+//                        only copy of a value
 //
 // Each node derives the substitutes from the view. One node monitors the backup.
 #pragma once
@@ -28,7 +30,8 @@ class StreamRepairer {
 
   // The owners whose holders are all dead. It follows a view after a short delay.
   const IndexSet& get_unheld_owners() const { return unheld_owners_; }
-  // The node that holds the contribution of an owner whose holders are all dead. It changes only when it dies.
+  // The node that holds the contribution of an owner whose holders are all dead. It changes only
+  // when it dies.
   NodeIndex select_substitute(NodeIndex owner) const;
 
   // The other handlers run only after this one.
@@ -42,6 +45,8 @@ class StreamRepairer {
   void update_primaries();
   void upload_contribution(NodeIndex owner);
   void upload_copies();
+  void start_monitoring();
+  void report_late_backup();
   void request_collection();
   void pull_next_contribution();
 
@@ -56,9 +61,11 @@ class StreamRepairer {
   IndexSet unrequested_owners_;
   std::optional<NodeIndex> requested_owner_;
   bool has_uploaded_copies_ = false;
+  bool is_monitoring_ = false;
   Timer primary_timer_;
   Timer pull_timer_;
   Timer report_timer_;
+  Timer late_timer_;
 };
 
 }  // namespace banyan

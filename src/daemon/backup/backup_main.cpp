@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <asio/ip/tcp.hpp>
+#include <asio/posix/stream_descriptor.hpp>
 #include <csignal>
 
 #include "core/backup/backup_server.hpp"
@@ -18,6 +19,7 @@
 #include "os/process/describe_exception.hpp"
 #include "os/process/resources.hpp"
 #include "os/process/scheduler_signals.hpp"
+#include "spawn/daemon_command.hpp"
 #include "wire/job_spec_generated.h"
 
 namespace banyan {
@@ -53,8 +55,20 @@ bool leaves_spare_ports(asio::io_context& context, const wire::BackupTicketT& ti
   return free_count == ticket.spare_port_count;
 }
 
+// Shows the launcher that the event loop runs.
+void answer_probes(asio::posix::stream_descriptor& socket) {
+  socket.async_wait(asio::posix::stream_descriptor::wait_read, [&](const asio::error_code& error) {
+    char byte = 0;
+    if (error || ::recv(socket.native_handle(), &byte, 1, MSG_DONTWAIT) == 0) return;
+    ::send(socket.native_handle(), &byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+    answer_probes(socket);
+  });
+}
+
 void serve_nodes(const wire::BackupTicketT& ticket) {
   asio::io_context context{1};
+  asio::posix::stream_descriptor probe_socket(context, spawn::kBackupProbeDescriptor);
+  answer_probes(probe_socket);
   net::AsioScheduler scheduler(context);
   const bool is_replacement = ticket.port != 0;
   const uint64_t incarnation = is_replacement ? ticket.incarnation : os::generate_random_id();

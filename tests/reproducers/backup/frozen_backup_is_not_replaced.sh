@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The backup freezes for good after a streamed fence whose table fits no store. 12 s later every fourth of 64 nodes is killed.
 # The survivors must read every fenced value. With CONTROL=1 the table fits, so the nodes collect it meanwhile.
 . "$(dirname "$0")/../support/namespaces.sh"

@@ -147,6 +147,31 @@ def test_each_replaced_backup_serves_every_value(banyan, gate):
     terminate_job(job)
 
 
+def test_frozen_backup_of_a_resident_tree_is_replaced(banyan, tmp_path, gate):
+    with ResidentTree(banyan, tmp_path, "--local-nodes", NODE_COUNT + 4) as tree:
+        options = ("--nodes", NODE_COUNT, *JOB_OPTIONS, "--store-limit=2500K")
+        job = tree.start_command("run", *options, *make_command(gate))
+        (backup,) = wait_for_backups(job)
+        backup.suspend()
+        wait_until(lambda: set(list_backups(job)) - {backup}, "it is replaced", timeout_s=15)
+        (backup,) = list_backups(job)
+        wait_until(lambda: count_received_bytes(backup) > TABLE_SIZE, "it has the table")
+        check_survivors_read_every_value(job.read_stdout, gate)
+        terminate_job(job)
+
+
+def test_frozen_backup_with_the_only_copy_is_kept(banyan, gate):
+    job = banyan.start_job(*COLD_OPTIONS, "--store-limit=2500K", *make_command(gate))
+    (backup,) = wait_for_backups(job)
+    backup.suspend()
+    kill_lost_nodes(job.read_stdout)
+    assert psutil.wait_procs([backup], timeout=11)[1] == [backup]
+    backup.resume()
+    gate.close()
+    job.wait_for_output("read", NODE_COUNT - len(LOST_NODES))
+    terminate_job(job)
+
+
 def test_loss_of_the_backup_and_all_holders_ends_the_job_before_a_get_fails(banyan, gate):
     job = banyan.start_job(*COLD_OPTIONS, *make_command(gate))
     (backup,) = wait_for_backups(job)

@@ -6,7 +6,7 @@ namespace banyan {
 namespace {
 
 // A mass failure takes several views, which share one pass over the dead gateways.
-constexpr Duration kPrimaryUpdateDelay = std::chrono::milliseconds(250);
+constexpr Duration kSubstituteUpdateDelay = std::chrono::milliseconds(250);
 // The gets that have waited for the deaths get the backup's link first.
 constexpr Duration kPullDelay = std::chrono::seconds(1);
 constexpr Duration kLateReportInterval = std::chrono::seconds(1);
@@ -23,7 +23,7 @@ StreamRepairer::StreamRepairer(ControlTree& tree, BlockExchange& exchange, Backu
       plan_(plan),
       layout_(layout),
       can_store_contribution_(std::move(can_store_contribution)),
-      primary_timer_(tree.mesh.get_scheduler()),
+      substitute_timer_(tree.mesh.get_scheduler()),
       pull_timer_(tree.mesh.get_scheduler()),
       report_timer_(tree.mesh.get_scheduler()),
       late_timer_(tree.mesh.get_scheduler()) {}
@@ -58,10 +58,10 @@ void StreamRepairer::start_monitoring() {
 }
 
 void StreamRepairer::handle_deaths() {
-  primary_timer_.start_unless_pending(kPrimaryUpdateDelay, [this] { update_primaries(); });
+  substitute_timer_.start_unless_pending(kSubstituteUpdateDelay, [this] { update_substitutes(); });
 }
 
-void StreamRepairer::update_primaries() {
+void StreamRepairer::update_substitutes() {
   const IndexSet& dead_nodes = tree_.mesh.get_view().dead_nodes;
   const NodeIndex self = tree_.mesh.get_self();
   const IndexSet dead_gateways = layout_.gateways & dead_nodes;

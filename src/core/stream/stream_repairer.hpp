@@ -42,7 +42,7 @@ class StreamRepairer {
   void handle_backup_state();
 
  private:
-  void update_primaries();
+  void update_substitutes();
   void upload_contribution(NodeIndex owner);
   void upload_copies();
   void start_monitoring();
@@ -62,7 +62,7 @@ class StreamRepairer {
   std::optional<NodeIndex> requested_owner_;
   bool has_uploaded_copies_ = false;
   bool is_monitoring_ = false;
-  Timer primary_timer_;
+  Timer substitute_timer_;
   Timer pull_timer_;
   Timer report_timer_;
   Timer late_timer_;

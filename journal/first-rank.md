@@ -40,6 +40,7 @@ Figures are medians of 5 to 15 alternating launches of `true`, in ms, with seria
 | Probe in every launch | Commit of 1, 2 and 8 hosts, default options | 23, 25, 29 | 26, 31, 35 | Rejected: only from 64 nodes on |
 | **Write the table, spec and go before handling them** | Vote of 63 x 1, with 20 KB | 28 | 28 | Kept, see below |
 | **Relay callbacks as flat vectors** | CPU time of a simulated launch of 16,384 | 1,009 | 682 | Kept |
+| **Repeat an unanswered connect after 0.2 and 0.4 s** | Commit of 64 x 1 at 0, 1 and 5% packet loss | 400, 1,381, 3,896 | 409, 815, 1,495 | Kept |
 | Plan the shares with a start latency of zero | Commit of 62 x 1; of 31 hosts with 4 nodes | 371; 445 | 369; 449 | Rejected |
 
 **The early connection** gains only with `--spawn-delay`. That delay stands for the whole cost of a login, and the agent's real login was added to it. The daemon still starts at the
@@ -49,6 +50,12 @@ end of the delay, and the parent still has one spawn at a time. ssh and launches
 a link can be discarded. So the child dials with segments of up to 8,960 bytes, passes one each way, and dials again with 536 if that fails. Links within a host need no probe.
 A host with a wrong MTU now costs about 0.2 s per link. An MTU that becomes wrong between the probe and the commit now fails that link, as a reset does.
 Compressing the table instead would by calculation only halve it, because ports and incarnations are random.
+
+On 64 hosts with default options and a spec of 3 KB, the probes delay the commit by 14 ms and shorten the vote by 15, so that is about where they begin to pay. With a wrong MTU on the root's first
+child, serial spawns and 20 KB, the vote ended after 905 ms instead of 789.
+
+**The repeated connect.** I found this while checking the probe under packet loss. The kernel repeats a lost SYN after 1 s, and a launch has two connects per host, so at 1% loss nearly every launch of 64 hosts
+waited that second. The first attempt stays open, so a slow first contact loses nothing.
 
 **The early write** shows no gain here, where a level handles the table and the spec in 0.6 ms. It takes that time off each of 11 to 15 levels, for one more packet per level. On the VMs a node's
 `prepare` span alone has a median of 3 ms and a 99th percentile of 27 ms. [An earlier attempt](spawn-shortcut.md#not-kept-writing-before-handling) had the same local result.

@@ -14,6 +14,9 @@ constexpr Duration kStaggerDelay = std::chrono::milliseconds(50);
 constexpr Duration kLongStaggerDelay = std::chrono::milliseconds(500);
 // A server resets a handshake when it exits or has too many. A retry tells these cases apart.
 constexpr uint32_t kMaxResetCount = 3;
+// The kernel repeats a lost SYN only after 1 s. This is its shortest timeout for other segments.
+constexpr Duration kHedgeDelay = std::chrono::milliseconds(200);
+constexpr uint32_t kMaxHedgeCount = 2;
 // A probe times out after this long, plus twice the time of the connect and the handshake.
 constexpr Duration kMinProbeTimeout = std::chrono::milliseconds(200);
 
@@ -44,6 +47,7 @@ Dialer::Dialer(ConnectionContext& context, Connection::Observer& observer,
       segment_size_(select_segment_size(context, address_cache, host_addresses_)),
       start_time_(context.scheduler.get_time()),
       stagger_timer_(context.scheduler),
+      hedge_timer_(context.scheduler),
       probe_timer_(context.scheduler) {
   const auto ranking = address_cache.rank_addresses(host_addresses_);
   untried_addresses_.assign(ranking.addresses.begin(), ranking.addresses.end());
@@ -52,13 +56,28 @@ Dialer::Dialer(ConnectionContext& context, Connection::Observer& observer,
     preferred_address_ = ranking.addresses.front();
   }
   start_attempt();
+  // The other services detect the stall themselves. A launch waits for the slowest of all its
+  // links.
+  if (!context.detects_connect_stalls) schedule_hedge(kMaxHedgeCount);
+}
+
+void Dialer::connect_to(const Address& address) {
+  attempts_.push_back(std::make_shared<Connection>(context_, observer_, link_, preamble_));
+  attempts_.back()->start_client({address, port_}, segment_size_);
+}
+
+void Dialer::schedule_hedge(uint32_t remaining_count) {
+  hedge_timer_.start(kHedgeDelay, [this, remaining_count] {
+    if (has_connected_attempt()) return;
+    connect_to(attempts_.front()->get_remote_endpoint().address());
+    if (remaining_count > 1) schedule_hedge(remaining_count - 1);
+  });
 }
 
 void Dialer::start_attempt() {
   const Address address = untried_addresses_.front();
   untried_addresses_.pop_front();
-  attempts_.push_back(std::make_shared<Connection>(context_, observer_, link_, preamble_));
-  attempts_.back()->start_client({address, port_}, segment_size_);
+  connect_to(address);
   if (untried_addresses_.empty()) {
     stagger_timer_.cancel();
     return;
@@ -96,7 +115,9 @@ void Dialer::handle_probe_timeout() {
   segment_size_ = SegmentSize::kSmall;
   const auto attempts = std::exchange(attempts_, {});
   for (const auto& attempt : std::views::reverse(attempts)) {
-    untried_addresses_.push_front(attempt->get_remote_endpoint().address());
+    const Address address = attempt->get_remote_endpoint().address();
+    std::erase(untried_addresses_, address);  // a hedge has the same
+    untried_addresses_.push_front(address);
     attempt->try_abort();
   }
   start_attempt();
@@ -110,7 +131,10 @@ void Dialer::record_success(const Connection& established_attempt) {
 std::optional<Dialer::Failure> Dialer::handle_failure(Connection& attempt, CloseReason reason,
                                                       const std::string& detail) {
   const Address address = attempt.get_remote_endpoint().address();
-  std::erase(attempts_, attempt.shared_from_this());
+  // The result holds for the hedges of that address too.
+  std::erase_if(attempts_, [&](const auto& other) {
+    return other->get_remote_endpoint().address() == address;
+  });
   if (reason == CloseReason::kReset && ++reset_count_ <= kMaxResetCount) {
     untried_addresses_.push_front(address);
   } else {

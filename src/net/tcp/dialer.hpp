@@ -15,7 +15,8 @@ namespace banyan::net {
 Frame make_segment_probe(Connection& connection);
 
 // The connection attempts of one outgoing link: one per address, staggered, until a handshake
-// completes. `observer` gets the attempts' events and passes them on to the dialer.
+// completes. `observer` gets the attempts' events and passes them on to the dialer. A launch
+// link whose connect is unanswered also gets **hedges**: further attempts at the same address.
 //
 // With probes_segment_size, an attempt to another host succeeds only when a SegmentProbe has passed
 // in each direction. If that takes too long, the dialer starts over with small segments. No other
@@ -43,6 +44,8 @@ class Dialer {
 
  private:
   void start_attempt();
+  void connect_to(const Address& address);
+  void schedule_hedge(uint32_t remaining_count);
   void handle_stagger_timeout();
   void handle_probe_timeout();
 
@@ -60,6 +63,7 @@ class Dialer {
   SegmentSize segment_size_;
   TimePoint start_time_;
   Timer stagger_timer_;
+  Timer hedge_timer_;
   Timer probe_timer_;
   uint32_t reset_count_ = 0;
   bool has_tree_network_refusal_ = false;

@@ -104,6 +104,24 @@ def test_launch_link_has_small_segments_if_one_direction_drops_full_ones(
     assert get_launch_segment_size(start_job, host) <= 536
 
 
+@pytest.mark.parametrize("receiver_name", ["agent", "parent"])
+def test_launch_does_not_wait_for_a_lost_connect(network, start_agent, start_job, receiver_name):
+    host = network.add_host()
+    start_agent(host)
+    receiver = host if receiver_name == "agent" else network.launch_host
+    # Drops every packet of the first connection, so the kernel's retransmissions fail too.
+    receiver.run_script(
+        "nft 'add table ip filter;"
+        "add set ip filter ports { type inet_service; flags dynamic; };"
+        "add chain ip filter input { type filter hook input priority 0; };"
+        "add rule ip filter input tcp flags == syn numgen inc mod 1000000 == 0"
+        " add @ports { tcp sport };"
+        "add rule ip filter input tcp sport @ports tcp flags == syn drop'"
+    )
+    start_job(host.address, "true").wait_for_exit().assert_success()
+    assert "elements" in receiver.run_script("nft list set ip filter ports")
+
+
 def test_agent_survives_a_move_of_its_executable(network, start_agent, start_job, tmp_path):
     executable = tmp_path / "first/bin/banyan"
     executable.parent.mkdir(parents=True)

@@ -15,12 +15,17 @@ namespace banyan {
 inline constexpr uint64_t kFreeMissCount = 32;
 
 struct MissCost {
+  // A round trip between machines costs as much as so many within one.
+  static constexpr size_t kLocalRoundsPerRound = 8;
+
   size_t work_bytes = 0;   // of fetches and read-aheads
   size_t round_bytes = 0;  // of the round trips of the reader with the most misses
 
   size_t get_total_bytes() const { return work_bytes + round_bytes; }
+  // What remains if the gateway on the node's machine has the table.
+  size_t get_local_bytes() const { return work_bytes + round_bytes / kLocalRoundsPerRound; }
   // Whether the misses are those of a few readers, which leave the machine almost idle.
-  bool is_latency_bound() const { return 8 * work_bytes < round_bytes; }
+  bool is_latency_bound() const { return work_bytes < round_bytes / kLocalRoundsPerRound; }
 };
 
 class DemandMeter {

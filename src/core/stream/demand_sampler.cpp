@@ -22,6 +22,7 @@ constexpr uint64_t kActiveDemandPercent = 75;
 constexpr uint32_t kReadersPerBusyReader = 4;
 // Below the 1 s by which silent nodes may delay a get.
 constexpr Duration kMinHoldTimeout = 700ms;
+constexpr Duration kMaxChainSampleTime = kMinHoldTimeout * 3 / 4;
 constexpr Duration kMinProbeTimeout = 50ms;
 // A hold may take this multiple of the time in which the readers became busy, up to a limit.
 constexpr int kHoldTimeoutFactor = 2;
@@ -94,12 +95,18 @@ void DemandSampler::add_active_reader(Rank reader) {
   if (sampled_readers_.size() > kSampledReaderCount) sampled_readers_.pop_back();
 }
 
+// For a few readers per node the table on their gateway may suffice. If the sample takes long to
+// show more, no demand is expected, so that such readers soon make their gateways pull the table.
 void DemandSampler::check_sample() {
   const MissCost cost = meter_.project_cost(sampled_readers_, active_readers_.size());
-  if (cost.get_total_bytes() < plan_.get_transfer_cost() / 100 * kHeavyCostPercent) return;
-  // Without an expected demand, such readers soon make their gateways pull the table.
-  end_sample(shares_gateway_ && cost.is_latency_bound() ? wire::DemandLevel::Light
-                                                        : wire::DemandLevel::Heavy);
+  const size_t threshold = plan_.get_transfer_cost() / 100 * kHeavyCostPercent;
+  if (cost.get_total_bytes() < threshold) return;
+  if (!shares_gateway_ || !cost.is_latency_bound() || cost.get_local_bytes() >= threshold) {
+    end_sample(wire::DemandLevel::Heavy);
+  } else if (probe_time_ &&
+             tree_.mesh.get_scheduler().get_time() - *probe_time_ >= kMaxChainSampleTime) {
+    end_sample(wire::DemandLevel::Light);
+  }
 }
 
 bool DemandSampler::is_busy(const wire::ReaderDemand& demand) const {
@@ -111,7 +118,7 @@ bool DemandSampler::is_busy(const wire::ReaderDemand& demand) const {
 void DemandSampler::add_busy_reader(Rank reader) {
   if (is_sampling_ && busy_readers_.empty()) {
     report_sample(wire::DemandLevel::Busy);
-    if (has_probe_) schedule_idle_check();
+    if (probe_time_) schedule_idle_check();
   }
   busy_readers_.insert(reader);
   // The load of many busy readers would delay the probe.
@@ -122,7 +129,7 @@ void DemandSampler::add_busy_reader(Rank reader) {
 }
 
 void DemandSampler::handle_probe() {
-  has_probe_ = true;
+  probe_time_ = tree_.mesh.get_scheduler().get_time();
   if (is_sampling_ && !busy_readers_.empty()) schedule_idle_check();
   // A node's only reader is about as fast as a sampled one.
   if (reader_count_ == 1 || !plan_.can_store_table) return;

@@ -75,7 +75,7 @@ class DemandSampler {
   std::vector<Rank> sampled_readers_;
   uint32_t pending_miss_count_ = 0;  // of those
   bool has_reported_pulling_ = false;
-  bool has_probe_ = false;
+  std::optional<TimePoint> probe_time_;
   IndexSet busy_readers_;
   IndexSet active_readers_;  // busy or nearly so; only on a sampled node
   bool is_holding_ = false;

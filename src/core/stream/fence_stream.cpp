@@ -225,7 +225,7 @@ void FenceStream::update_puller() {
     } else {
       cost_bytes = std::max(cost_bytes, cost.get_total_bytes());
     }
-    if (is_for_gateway ? cost.work_bytes >= puller_.get_missing_cost()
+    if (is_for_gateway ? cost.get_local_bytes() >= puller_.get_missing_cost()
                        : cost.get_total_bytes() >= threshold) {
       puller_.join_graph();
       if (!do_all_need_table_) demand_sampler_.report_pulling();

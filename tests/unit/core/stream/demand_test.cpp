@@ -26,7 +26,8 @@ TEST(DemandMeterTest, ExpectedAndSharedMissesCostLess) {
 // run_reads(record_miss) makes the readers of a sampled node miss; record_miss returns whether
 // the reader is sampled. Returns the most misses of one reader at each level that the node reports.
 template <typename Reads>
-std::map<wire::DemandLevel, uint64_t> run_sampled_node(uint32_t reader_count, Reads run_reads) {
+std::map<wire::DemandLevel, uint64_t> run_sampled_node(uint32_t reader_count, Reads run_reads,
+                                                       bool shares_gateway = false) {
   SimulatedMeshCluster cluster({.node_count = 1});
   ControlTree root_tree(cluster.get_mesh(kRootNode));
   ControlTree tree(cluster.get_mesh(0));
@@ -36,14 +37,15 @@ std::map<wire::DemandLevel, uint64_t> run_sampled_node(uint32_t reader_count, Re
                         .table_bytes = size_t{512} << 20,
                         .can_store_table = true};
   DemandMeter meter(reader_count, kFetchOverheadBytes);
-  DemandSampler sampler(tree, job, plan, meter, /*shares_gateway=*/false,
-                        {.on_hold_changed = [](bool) {}});
+  DemandSampler sampler(tree, job, plan, meter, shares_gateway,
+                        {.on_hold_changed = [](bool) {}, .on_long_hold = [] {}});
   std::map<wire::DemandLevel, uint64_t> miss_counts;
   root_tree.reporter.get_dispatcher().add_handler<wire::DemandSampleT>(
       [&](NodeIndex, const wire::DemandSampleT& sample) {
         miss_counts[sample.level] =
             meter.get_unexpected_cost().round_bytes / kRoundTripBytes + kFreeMissCount;
       });
+  sampler.handle_probe();
   run_reads([&](Rank reader) {
     FetchCompletion completion;
     const auto owner = static_cast<Rank>(meter.get_miss_count());
@@ -88,6 +90,16 @@ TEST(DemandSamplerTest, MinorityOfHeavyReadersIsSampledAtAnyPosition) {
     heavy_count += samples.contains(wire::DemandLevel::Heavy) ? 1 : 0;
   }
   EXPECT_GE(heavy_count, kHeavyInterval - 1);
+}
+
+TEST(DemandSamplerTest, SlowChainNeedsTheTableOnlyOnItsGateway) {
+  const auto read_chain = [](auto record_miss) {
+    for (uint32_t round = 0; round < 2000; ++round) record_miss(0);
+  };
+  EXPECT_TRUE(run_sampled_node(64, read_chain).contains(wire::DemandLevel::Heavy));
+  const auto samples = run_sampled_node(64, read_chain, /*shares_gateway=*/true);
+  EXPECT_FALSE(samples.contains(wire::DemandLevel::Heavy));
+  EXPECT_LT(samples.at(wire::DemandLevel::Light), 700U);
 }
 
 class DemandSampleTest : public StreamTest {
@@ -193,20 +205,19 @@ class SharedGatewayTest : public DemandSampleTest {
 
 TEST_F(SharedGatewayTest, LongChainMakesOnlyItsGatewayPullTheTable) {
   const Rank reader = find_member_rank(5);
-  start_scattered_reads(IndexSet({reader, reader + 1}), 600);
-  wait_for_reads(600);
+  start_scattered_reads(IndexSet({reader, reader + 1}), 300);
+  wait_for_reads(300);
   const Rank gateway_rank = find_gateway(reader / kRanksPerNode, kRanksPerNode) * kRanksPerNode;
   EXPECT_GT(count_current_owners(gateway_rank), all_ranks_.size() * 9 / 10);
-  EXPECT_LE(count_current_owners(reader), 600 + kRanksPerNode);
+  EXPECT_LE(count_current_owners(reader), 300 + kRanksPerNode);
 }
 
-TEST_F(SharedGatewayTest, ChainOnEveryNodeMakesOnlyGatewaysPullTheTable) {
+TEST_F(SharedGatewayTest, ChainsThatCostMoreThanALocalCopyMakeAllPullTheTable) {
   IndexSet readers;
   for (Rank rank = 3; rank < all_ranks_.size(); rank += kRanksPerNode) readers.insert(rank);
-  start_scattered_reads(readers, 300);
-  wait_for_reads(300 * readers.size());
-  cluster_->run_for(200ms);
-  EXPECT_LE(count_complete_tables(), kMachineCount);
+  start_scattered_reads(readers, 1000);
+  wait_for_reads(1000 * readers.size());
+  EXPECT_LT(miss_count_, 100 * readers.size());
 }
 
 TEST_F(SharedGatewayTest, TableEntersAMachineOfHeavyReadersOnce) {

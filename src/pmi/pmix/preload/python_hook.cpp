@@ -1,6 +1,8 @@
 // Runs bindings/python/sitecustomize.py in a Python interpreter, whatever its options and its
 // PYTHONPATH are. CPython calls isatty while it creates sys.stderr, and can schedule a call by
 // then.
+#include <atomic>
+
 #include "pmi/pmix/preload/libraries.hpp"
 
 asm(".pushsection .rodata\n"
@@ -34,9 +36,13 @@ Result call_python(const char* function_name, Arguments... arguments) {
 
 int run_python_source(void* /*argument*/);
 
-// Returns false if the interpreter's initialization has finished.
+// Returns false unless the interpreter is being initialized. Py_IsInitialized is also 0 during its
+// finalization, whose test was private before Python 3.13.
 bool defer_python_source() {
-  if (call_python<int>("Py_IsInitialized") != 0) return false;
+  if (call_python<int>("Py_IsInitialized") != 0 || call_python<int>("Py_IsFinalizing") != 0 ||
+      call_python<int>("_Py_IsFinalizing") != 0) {
+    return false;
+  }
   call_python<int>("Py_AddPendingCall", &run_python_source, static_cast<void*>(nullptr));
   return true;
 }
@@ -63,9 +69,11 @@ int run_python_source(void* /*argument*/) {
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): libc's name is reserved
 [[gnu::visibility("default")]] int isatty(int descriptor) noexcept {
   using namespace banyan::pmi::preload;
-  // Only a thread of an interpreter that has started has a state.
-  if (descriptor == STDERR_FILENO && find_interpreter() != nullptr &&
-      call_python<void*>("PyGILState_GetThisThreadState") != nullptr) {
+  // Only a thread of an interpreter that has started has a state. Only its first call is CPython's.
+  static std::atomic<bool> has_seen_interpreter = false;
+  if (descriptor == STDERR_FILENO && !has_seen_interpreter && find_interpreter() != nullptr &&
+      call_python<void*>("PyGILState_GetThisThreadState") != nullptr &&
+      !has_seen_interpreter.exchange(true)) {
     defer_python_source();
   }
   return BANYAN_FIND_NEXT(isatty)(descriptor);

@@ -33,7 +33,8 @@ class DemandSampler {
     std::function<void()> on_long_hold;
   };
 
-  // `plan` and `meter` must outlive the sampler. shares_gateway: this node's group has others.
+  // `plan` and `meter` must outlive the sampler. shares_gateway: the gateway of this node's
+  // group can pull the table for several nodes.
   DemandSampler(ControlTree& tree, const Job& job, const StreamPlan& plan, const DemandMeter& meter,
                 bool shares_gateway, Callbacks callbacks);
 

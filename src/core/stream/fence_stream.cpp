@@ -53,7 +53,7 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
                      [this](Rank rank) { return is_missing(rank); }),
       demand_meter_(services_.job.local_ranks.size(), get_mean_rank_bytes() + kFetchOverheadBytes),
       demand_sampler_(
-          services_.tree, services_.job, plan_, demand_meter_, layout_->is_gateway_shared(),
+          services_.tree, services_.job, plan_, demand_meter_, can_share_table(),
           {.on_hold_changed = [this](bool is_holding) { puller_.set_queue_suspended(is_holding); },
            .on_long_hold =
                [this] {
@@ -206,20 +206,21 @@ void FenceStream::release_table() {
 
 bool FenceStream::has_local_gateway() const {
   const NodeTable& table = mesh_.get_node_table();
-  return !local_relays_.empty() && table.get_machine_index(local_relays_.front()) ==
-                                       table.get_machine_index(mesh_.get_self());
+  return !local_relays_.empty() && can_share_table() &&
+         table.get_machine_index(local_relays_.front()) ==
+             table.get_machine_index(mesh_.get_self());
 }
 
 // A few readers wait for round trips, which the table on their gateway removes. A copy on each of
 // their nodes would cost the machine far more, so it must first be paid for in full.
 void FenceStream::update_puller() {
-  if (!fetcher_.has_pending_fetches()) member_miss_cost_ = 0;
+  if (!fetcher_.has_pending_fetches() || !can_share_table()) member_miss_cost_ = 0;
   if (!has_succeeded_ || demand_sampler_.is_holding()) return;
   const size_t threshold = puller_.get_cost_threshold();
   size_t cost_bytes = member_miss_cost_;
   if (fetcher_.has_waiting_readers()) {
     const MissCost cost = demand_meter_.get_unexpected_cost();
-    const bool is_for_gateway = cost.is_latency_bound() && layout_->is_gateway_shared();
+    const bool is_for_gateway = cost.is_latency_bound() && can_share_table();
     if (has_local_gateway()) {
       fetcher_.set_miss_cost(do_all_need_table_ ? 0 : cost.get_total_bytes());
     } else {

@@ -127,7 +127,12 @@ class FenceStream : private RecordFetcher::Stream {
   size_t estimate_read_ahead_cost(Rank rank, const ScanDetector::ReadAhead& read_ahead) const;
   // is_dense: the readers need so many ranks of each contribution that it is pulled whole.
   void load_ranks(const IndexSet& ranks, bool is_dense);
-  // Whether the requests go to a gateway on this machine.
+  // Whether a gateway can store the table for its group. Nothing can be evicted, and it alone needs
+  // space for the copies of later fences. The group's stores have the same reservations.
+  bool can_share_table() const {
+    return layout_->is_gateway_shared() && services_.store.leaves_half_of_limit(0);
+  }
+  // Whether the requests go to a gateway on this machine that can do so.
   bool has_local_gateway() const;
   void update_puller();
   void update_background();

@@ -45,6 +45,7 @@ std::map<wire::DemandLevel, uint64_t> run_sampled_node(uint32_t reader_count, Re
         miss_counts[sample.level] =
             meter.get_unexpected_cost().round_bytes / kRoundTripBytes + kFreeMissCount;
       });
+  sampler.set_fence_duration(1s);
   sampler.handle_probe();
   run_reads([&](Rank reader) {
     FetchCompletion completion;
@@ -212,12 +213,11 @@ TEST_F(SharedGatewayTest, LongChainMakesOnlyItsGatewayPullTheTable) {
   EXPECT_LE(count_current_owners(reader), 300 + kRanksPerNode);
 }
 
-TEST_F(SharedGatewayTest, ChainsThatCostMoreThanALocalCopyMakeAllPullTheTable) {
-  IndexSet readers;
-  for (Rank rank = 3; rank < all_ranks_.size(); rank += kRanksPerNode) readers.insert(rank);
-  start_scattered_reads(readers, 1000);
-  wait_for_reads(1000 * readers.size());
-  EXPECT_LT(miss_count_, 100 * readers.size());
+TEST_F(SharedGatewayTest, ChainThatCostsMoreThanALocalCopyMakesItsNodePullTheTable) {
+  const Rank reader = find_member_rank(5);
+  start_scattered_reads(IndexSet({reader, reader + 1}), 3000);
+  wait_for_reads(3000);
+  EXPECT_LT(miss_count_, 500U);
 }
 
 TEST_F(SharedGatewayTest, TableEntersAMachineOfHeavyReadersOnce) {

@@ -126,7 +126,7 @@ HostList read_host_list_or_file(const std::string& text) {
 
 HostList set_host_aliases(HostList hosts, const std::string& launch_host) {
   std::erase_if(hosts, [](const Host& host) { return host.is_alias; });
-  std::vector<std::string> aliases{launch_host, "localhost", "127.0.0.1", "::1"};
+  std::vector<std::string> aliases{launch_host, "localhost", "::1"};
   if (std::ranges::any_of(aliases,
                           [&](const std::string& name) { return contains_host(hosts, name); })) {
     aliases.emplace_back(kAnyLoopbackHost);

@@ -46,7 +46,7 @@ HostList read_host_file(const std::string& path);
 HostList read_host_list_or_file(const std::string& text);
 
 // Adds all names of launch_host, such as localhost, if `hosts` has one. Removes earlier aliases.
-// An address such as 127.0.0.2 does not add the others of its range, which label separate nodes.
+// An address such as 127.0.0.1 does not add the others of its range, which label separate nodes.
 HostList set_host_aliases(HostList hosts, const std::string& launch_host);
 
 // As read_host_list_or_file, for --exclude: the list may be empty, and has all names of this

@@ -26,7 +26,8 @@ The kernel has no `netem`. So each host is a network namespace with an agent and
 at the sender and at the receiver, in series, and 34 ms to the first contact of two hosts. The MTU is 60,000. All hosts share six CPUs of a busy machine, so the test bed
 serves up to about 127 daemons; at 1,000 the program itself was starved, and launches failed with either build. A variable of 20 KB stands for the table of 2,000 nodes.
 
-Figures are medians of 5 to 15 alternating launches of `true`, in ms, with serial spawns of 50 ms unless stated.
+Figures are medians of 5 to 15 alternating launches of `true`, in ms, with serial spawns of 50 ms unless stated. The test bed's 34 ms come from earlier VMs; the VMs above
+committed within 0.28 s of the floor, which bounds what the early connection can gain there.
 
 ## Options
 
@@ -37,7 +38,7 @@ Figures are medians of 5 to 15 alternating launches of `true`, in ms, with seria
 | | Of 15 hosts with 8 nodes (floor 350) | 601 | 430 | |
 | **Probe launch links for large segments** | Vote of 63 x 1, with 20 KB | 150 | 28 | Kept |
 | | Its packets, in the whole job | 8,721 | 3,644 | |
-| Probe in every launch | Commit of 1, 2 and 8 hosts, default options | 23, 25, 29 | 26, 31, 35 | Rejected: only from 64 nodes on |
+| Probe in every launch | Commit of 1, 2 and 8 hosts, default options | 23, 25, 29 | 26, 31, 35 | Rejected. From 64 nodes on only: 30 and 32 for 1 host, 49 and 51 for 8, on a busier machine |
 | **Write the table, spec and go before handling them** | Vote of 63 x 1, with 20 KB | 28 | 28 | Kept, see below |
 | **Relay callbacks as flat vectors** | CPU time of a simulated launch of 16,384 | 1,009 | 682 | Kept |
 | **Repeat an unanswered connect after 0.2 and 0.4 s** | Commit of 64 x 1 at 0, 1 and 5% packet loss | 400, 1,381, 3,896 | 409, 815, 1,495 | Kept |
@@ -65,7 +66,7 @@ waited that second. The first attempt stays open, so a slow first contact loses 
 ## Not built
 
 - **Check the job while the tree forms, and let the table carry the go.** It would save the way up and the way down, about 50 ms by the trace. But a daemon has no node index before spares are assigned, and the checks
-  depend on it: its programs, CPUs, GPUs and output files. And by the profiles of two VMs, machines spend most of that time on the links that the ranks need anyway, which would then delay the ranks' start instead.
+  depend on it: its programs, CPUs, GPUs and output files. And machines [spend that time](not-landed/start-phase.md#where-the-time-goes) mostly on the links that the ranks need anyway, which would then delay the ranks' start instead.
   [A bound without any vote](not-landed/start-phase.md) gained nothing on 24 VMs.
 - **Open the control, heartbeat and fence links after the go.** The same work would move into the ranks' start, where the slowest VM has no idle time.
 - **The shortcut for trees of at most `--radix` nodes.** With serial spawns their spec can wait for one first contact. With default options the spawn tree is the control tree.

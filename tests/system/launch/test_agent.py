@@ -72,9 +72,11 @@ def test_agent_is_contacted_during_the_spawn_delay(network, start_agent, start_j
 
 def get_launch_segment_size(start_job, host, node_count=64):
     """Of the connection that has carried the job's incompressible argument to node 0."""
-    script = '[ "$BANYAN_RANK" != 0 ] || ss -tinpO | grep "pid=$BANYAN_DAEMON_PID,"'
-    command = ["sh", "-c", script, secrets.token_hex(8192)]
-    result = start_job(host.address, "--nodes-per-host", node_count, *command).wait_for_exit()
+    # The launch does not wait for spares, so few of them start.
+    options = ["--nodes-per-host", node_count, "--spare-nodes", node_count - 1]
+    options += ["--spawn-delay", "200ms", "--spawn-concurrency", 1]
+    command = ["sh", "-c", "ss -tin state established", secrets.token_hex(8192)]
+    result = start_job(host.address, *options, *command).wait_for_exit()
     sockets = re.findall(r" mss:(\d+) .* bytes_received:(\d+)", result.assert_success().stdout)
     return int(max(sockets, key=lambda fields: int(fields[1]))[0])
 

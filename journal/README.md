@@ -23,7 +23,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | A resident tree replicates its decisions and replaces its root | [failover](root-failover.md), [replicated log](replicated-log.md), [queue](job-queue.md), [throughput](job-throughput.md) |
 | Detached jobs are synced to a store, and a resume needs proof that the old tree has ended | [queue store](queue-store.md) |
 | A fence is two votes, and its data avoids the root | [protocol](fence-protocol.md), [data](fence-data.md), [store](store.md) |
-| A streamed table has one complete copy, on the launcher's host | [stream](stream.md), [backup](fence-backup.md), [automatic streaming](auto-fence.md), [the default](default-fence.md) |
+| A streamed table has one complete copy, on the launcher's host | [stream](stream.md), [backup](fence-backup.md), [uploads](backup-upload.md), [automatic streaming](auto-fence.md), [the default](default-fence.md) |
 | Only gateways hold copies, and misses travel in rounds | [cost of a miss](miss-cost.md), [fewer rounds](get-rounds.md) |
 | Messages have their own routes and flow control | [routes](message-routes.md), [flow control](messaging-flow-control.md) |
 | PMIx programs get banyan's own client | [client](pmix-client.md), [its loader](client-loader.md), [front ends](mpi-front-ends.md) |

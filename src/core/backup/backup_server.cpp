@@ -27,7 +27,6 @@ BackupServer::BackupServer(Scheduler& scheduler, Transport& transport,
       create_segment_(std::move(create_segment)),
       budget_(std::make_shared<StoreBudget>(limit_bytes)),
       reply_queue_(scheduler, transport, std::bind_front(&BackupServer::build_replies, this)),
-      window_(scheduler),
       window_timer_(scheduler),
       spare_timer_(scheduler) {
   dispatcher_.add_handler<wire::BackupOfferT>(std::bind_front(&BackupServer::handle_offer, this));
@@ -88,7 +87,6 @@ void BackupServer::on_link_closed(LinkId link, CloseReason /*reason*/,
   uploads_.erase(uploads_.lower_bound({link, {}}), uploads_.lower_bound({link + 1, {}}));
   unsent_receipts_.erase(link);
   queued_uploads_.erase(link);
-  window_.remove_link(link);
   reply_queue_.remove_link(link);
 }
 
@@ -138,7 +136,7 @@ void BackupServer::handle_chunk(LinkId link, const wire::TransferChunkT& chunk,
   if (upload == uploads_.end()) return;
   JobBackup& job = jobs_.at(key.id.job_id);
   Contribution& contribution = job.contributions[key.id][key.owner];
-  window_.add_slice(link, upload->second.grant_interval, contribution.mean_slice_size);
+  window_.add_slice(upload->second.grant_interval, contribution.mean_slice_size);
   const uint32_t held_count = chunk.prefixes.front().held_count();
   // An earlier link may have delivered the slice meanwhile.
   if (held_count == contribution.slices.size() + 1) {
@@ -229,7 +227,7 @@ size_t BackupServer::send_grant(const UploadKey& key) {
   granted_count += count;
   grant_interval = window_.get_interval_count();
   const size_t byte_count = size_t{count} * contribution.mean_slice_size;
-  window_.add_grant(key.link, byte_count);
+  window_.add_grant(byte_count);
   return byte_count;
 }
 

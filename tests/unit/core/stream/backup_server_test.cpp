@@ -13,12 +13,8 @@ constexpr uint32_t kSliceSize = 32 << 10;
 // Offers contributions of one slice, and answers each grant after a delay.
 class MockGateway : private LinkHandler {
  public:
-  MockGateway(Scheduler& scheduler, SimulatedBackup& backup, IndexRange owners, Duration delay,
-              Duration slice_interval)
-      : scheduler_(scheduler),
-        transport_(backup.add_transport(scheduler)),
-        delay_(delay),
-        slice_interval_(slice_interval) {
+  MockGateway(Scheduler& scheduler, SimulatedBackup& backup, IndexRange owners, Duration delay)
+      : scheduler_(scheduler), transport_(backup.add_transport(scheduler)), delay_(delay) {
     transport_.set_handler(this);
     link_ = transport_.open_link({}, 0);
     send_offers(owners);
@@ -48,7 +44,8 @@ class MockGateway : private LinkHandler {
     }
     const wire::SliceRequest slices = *get_header<wire::BackupGrant>(frame)->slices();
     if (slices.end() == 0) return;
-    const Duration delay = delay_ + slice_interval_ * (slices.owner() % 8);
+    // The slices of one link do not arrive at the same time.
+    const Duration delay = delay_ + Duration(slices.owner() % 8);
     scheduler_.schedule_task(delay, [this, link, owner = slices.owner()] {
       static const std::vector<uint8_t> payload(kSliceSize);
       const wire::TransferChunkT chunk{
@@ -61,7 +58,6 @@ class MockGateway : private LinkHandler {
   Scheduler& scheduler_;
   Transport& transport_;
   Duration delay_;
-  Duration slice_interval_;
   LinkId link_ = 0;
   uint32_t receipt_count_ = 0;
   std::set<TimePoint> arrival_times_;
@@ -72,10 +68,10 @@ class BackupServerTest : public testing::Test {
   static constexpr uint32_t kGatewayCount = 256;
   static constexpr uint32_t kGroupSize = 8;
 
-  void add_gateway(Duration delay, Duration slice_interval = 1us) {
+  void add_gateway(Duration delay) {
     const auto first_owner = static_cast<NodeIndex>(gateways_.size() * kGroupSize);
     gateways_.emplace_back(scheduler_, backup_, IndexRange{first_owner, first_owner + kGroupSize},
-                           delay, slice_interval);
+                           delay);
   }
 
   uint32_t count_receipts() const {
@@ -118,12 +114,6 @@ TEST_F(BackupServerTest, PausedGatewaysDoNotCloseTheWindow) {
   scheduler_.run_for(600ms);
   EXPECT_EQ(count_receipts(), kGatewayCount * 3 / 4 * kGroupSize);
   scheduler_.run_for(4s);
-  EXPECT_EQ(count_receipts(), kGatewayCount * kGroupSize);
-}
-
-TEST_F(BackupServerTest, SlowGatewaysThatAnswerPromptlyOpenTheWindow) {
-  for (uint32_t index = 0; index < kGatewayCount; ++index) add_gateway(10ms, 25ms);
-  scheduler_.run_for(700ms);
   EXPECT_EQ(count_receipts(), kGatewayCount * kGroupSize);
 }
 

@@ -63,6 +63,17 @@ waited that second. The first attempt stays open, so a slow first contact loses 
 
 **The planner.** I guessed that it skews the shares too much, because it takes the callback's latency, 9 to 15 ms, for the 5.5 ms after which a child spawns. Equal halves are no faster.
 
+## Together
+
+Against 911d0abd, with 20 KB. None of the changes had run on VMs when this was written.
+
+| Launch | Commit | End of the vote | All ranks started |
+|---|---|---|---|
+| 64 x 1 (floor 350) | 570, now 394 | 732, now 429 | 762, now 488 |
+| 16 hosts with 4 nodes (floor 350) | 549, now 375 | 615, now 405 | 650, now 452 |
+| `--local-nodes 250`, `sparse`, limited by the six CPUs; launches vary by over 20% | 600, now 623 | 771, now 769 | 875, now 919 |
+| `--local-nodes 16`, `sparse`, default options | 35, now 34 | 42, now 43 | 53, now 50 |
+
 ## Not built
 
 - **Check the job while the tree forms, and let the table carry the go.** It would save the way up and the way down, about 50 ms by the trace. But a daemon has no node index before spares are assigned, and the checks

@@ -12,7 +12,8 @@ ProbeReport ProbeReport::from_wire(const wire::MembershipProbeReport& message,
           .covering_answers = SequenceTable::from_wire(message.covering_answers(), nodes),
           .refusing_nodes = decode_node_set(message.refusing_nodes(), nodes),
           .accepting_nodes = decode_node_set(message.accepting_nodes(), nodes),
-          .rank_failure_sequence = message.rank_failure_sequence()};
+          .rank_failure_sequence = message.rank_failure_sequence(),
+          .unreachable_nodes = decode_node_set(message.unreachable_nodes(), nodes)};
 }
 
 Frame ProbeReport::to_frame(Ballot ballot, Bytes accepted_heartbeat) const {
@@ -24,6 +25,7 @@ Frame ProbeReport::to_frame(Ballot ballot, Bytes accepted_heartbeat) const {
   message.refusing_nodes = encode_node_set(refusing_nodes);
   message.accepting_nodes = encode_node_set(accepting_nodes);
   message.rank_failure_sequence = rank_failure_sequence;
+  if (!unreachable_nodes.empty()) message.unreachable_nodes = encode_node_set(unreachable_nodes);
   return make_frame(message, std::move(accepted_heartbeat));
 }
 
@@ -39,7 +41,9 @@ void ProbeHelper::handle_probe(LinkId link, const wire::MembershipIndirectProbe&
   HeartbeatSlicer slicer(context_, heartbeat_frame);
   for (const NodeIndex node : targets.to_vector()) {
     request.probe_times[node] = context_.get_time();
-    request.pending_targets.insert(node);
+    if (!request.pending_targets.insert(node).second && !links_.has_path(node)) {
+      request.report.unreachable_nodes.insert(node);
+    }
     links_.send_frame(node, slicer.get_frame(node));
   }
   if (probe.is_crash_check()) {

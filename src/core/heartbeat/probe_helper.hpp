@@ -25,6 +25,8 @@ struct ProbeReport {
   IndexSet accepting_nodes;
   // The highest of the targets' answers.
   Sequence rank_failure_sequence = 0;
+  // The silent targets whose kernel has not answered the previous probe either.
+  IndexSet unreachable_nodes;
 };
 
 class ProbeHelper {

@@ -103,6 +103,8 @@ void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
   for (const NodeIndex child : children_) targets.insert(child);
   // A delegate has no path to these either.
   for (const auto& [node, helper] : find_relays()) targets.insert(node);
+  targets |= select_unreachable_targets();
+  previous_unreachable_nodes_ = std::exchange(unreachable_nodes_, {});
   if (const Term term = context_.view.get_term(); term != 0) {
     targets |= IndexSet::from_indexes({get_host_node(term)}) - covered_nodes;
   }
@@ -183,6 +185,15 @@ IndexSet Prober::select_overdue_targets(const RoundOptions& options) const {
       nodes.insert(node);
     }
   }
+  return nodes.size() > kMaxTargetCount ? IndexSet() : nodes;
+}
+
+// The kernels of paused and frozen daemons answer, so any number of those hides no bad path.
+IndexSet Prober::select_unreachable_targets() const {
+  if (!is_searching()) return {};
+  const IndexSet nodes =
+      ((unreachable_nodes_ | previous_unreachable_nodes_) & sectors_.get_targets()) -
+      find_reached_nodes();
   return nodes.size() > kMaxTargetCount ? IndexSet() : nodes;
 }
 
@@ -378,6 +389,7 @@ void Prober::delay_search() { search_round_ = round_ + 1 + kSearchDelay; }
 
 void Prober::record_report(NodeIndex helper, const ProbeReport& report) {
   if (!starved_nodes_.contains(helper)) sectors_.record_report(helper);
+  unreachable_nodes_ |= report.unreachable_nodes;
   covered_rounds_.raise_nodes(covering_answers_.merge_table(report.covering_answers), round_);
   const IndexSet newly_reached_nodes = own_rounds_.raise_nodes(report.responding_nodes, round_);
   for (const NodeIndex node : (report.responding_nodes & indirect_targets_).to_vector()) {

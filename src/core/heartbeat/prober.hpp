@@ -7,6 +7,7 @@
 //
 // The root's own links have a limit. In a mass failure or under overload it delegates the uncovered
 // nodes to responsive ones (SectorMap), and only scans for more of those while they are too few.
+// It still probes the nodes to which their delegates have no path, so those get a relay search.
 #pragma once
 
 #include <map>
@@ -85,6 +86,7 @@ class Prober {
   // Returns the uncovered nodes that the root probes itself, and delegates the others.
   IndexSet divide_targets(const IndexSet& covered_nodes, const RoundOptions& options);
   IndexSet select_overdue_targets(const RoundOptions& options) const;
+  IndexSet select_unreachable_targets() const;
   IndexSet find_possible_delegates() const;
   void send_probes(const IndexSet& skipped_nodes);
   IndexSet find_scan_targets() const;
@@ -120,6 +122,9 @@ class Prober {
   SequenceTable covered_rounds_;
   SequenceTable own_rounds_;
   SequenceTable direct_rounds_;
+  // Those that helpers have reported without a path, in this round and in the previous one.
+  IndexSet unreachable_nodes_;
+  IndexSet previous_unreachable_nodes_;
   std::map<NodeIndex, NodeIndex> relaying_helpers_;   // by indirect target
   std::map<NodeIndex, uint32_t> path_report_counts_;  // of this round
   CrashChecker crash_checker_{context_, links_};

@@ -110,10 +110,8 @@ set_tests_properties(simulation_expected_failure_overload PROPERTIES
   SKIP_REGULAR_EXPRESSION "FAILED P2: [^\n]* 10 s after")
 # Over 128 nodes repeat pauses with short gaps, and so do the delegates that renew their leases.
 add_simulation(short_gaps --case overload+short-gaps --seed 1 --nodes 200)
-# A known issue: with over 128 silent nodes, a new path fault kills a node.
-add_simulation(expected_failure_single_relay --case overload+single-relay --seed 3 --nodes 400)
-set_tests_properties(simulation_expected_failure_single_relay PROPERTIES
-  SKIP_REGULAR_EXPRESSION "FAILED P4: healthy nodes [0-9]+ were declared dead")
+# A node loses all paths but one while over 128 others pause.
+add_simulation(single_relay_in_mass_pause --case overload+single-relay --seed 3 --nodes 400)
 # A known issue: a rank crashes just before an outage, and a node just after it.
 add_simulation(expected_failure_630000242 --case random --seed 630000242)
 set_tests_properties(simulation_expected_failure_630000242 PROPERTIES

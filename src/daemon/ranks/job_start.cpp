@@ -158,6 +158,7 @@ void JobProcesses::stage_rank(uint32_t local_rank, std::vector<SpawnPool::Task>&
       spawner_->stage_rank(local.rank, local_rank, std::move(inheritance)));
   descendants_->add_tag(staged->options);
   staged->options.uses_idle_policy = uses_idle_policy_;
+  staged->options.keeps_original_session = true;
   if (spawner_->lacks_terminals() && !lacked_terminals) {
     context_.events.on_job_warning(
         job_id_, "--unbuffered: no pseudo-terminal is left (kernel.pty.max), so ranks may buffer");

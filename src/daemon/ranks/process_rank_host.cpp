@@ -94,14 +94,8 @@ void ProcessRankHost::start_ranks(const Job& job, Completion completion) {
   if (!std::exchange(is_reaping_, true)) schedule_reaping();
   const uint32_t rank_count =
       std::max<uint32_t>(job.local_ranks.size(), job.spec.shared_rank_count);
-  if (starvation_guard_.exceeds_limit(job.local_ranks.size())) {
-    completion = [this, completion](const std::optional<LaunchError>& error) {
-      starvation_guard_.leave_session();
-      completion(error);
-    };
-  }
   if (const auto processes = find_job(job.id)) {
-    processes->start_ranks(std::move(completion), starvation_guard_.exceeds_limit(rank_count));
+    processes->start_ranks(std::move(completion), starvation_guard_.prepare_start(rank_count));
   }
 }
 

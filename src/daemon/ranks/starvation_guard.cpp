@@ -2,12 +2,12 @@
 
 #include <sched.h>
 #include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
 
 #include "os/io/io.hpp"
+#include "os/process/clone_proxy.hpp"
 #include "os/process/descendants.hpp"
 #include "os/process/process_info.hpp"
 
@@ -46,10 +46,14 @@ void StarvationGuard::start_watching(uint32_t machine_node_count) {
   if (thread_limit_ && !std::exchange(is_watching_, true)) schedule_check();
 }
 
-// When many threads wake at once, the scheduler first makes up for the time that each has once
-// waited, whatever their weights. With kernel.sched_autogroup_enabled, it does so within a session.
+bool StarvationGuard::prepare_start(uint32_t rank_count) {
+  if (!exceeds_limit(rank_count)) return false;
+  leave_session();
+  return true;
+}
+
 void StarvationGuard::leave_session() {
-  if (!std::exchange(has_own_session_, true)) ::setsid();
+  if (!has_own_session_) has_own_session_ = os::leave_original_session();
 }
 
 void StarvationGuard::schedule_check() {
@@ -63,13 +67,11 @@ void StarvationGuard::check_ranks() {
   const auto rank_pids = list_ranks_();
   is_watching_ = rank_pids.has_value();
   if (!rank_pids) return;
-  const bool has_same_ranks =
-      std::exchange(previous_rank_count_, rank_pids->size()) == rank_pids->size();
-  const bool has_idle_ranks = std::ranges::all_of(*rank_pids, has_idle_policy);
-  if (!(has_idle_ranks && has_own_session_) && read_machine_thread_count() > thread_limit_ &&
+  if (read_machine_thread_count() > thread_limit_ &&
+      !(has_own_session_ && std::ranges::all_of(*rank_pids, has_idle_policy)) &&
       has_too_many_threads(*rank_pids)) {
+    leave_session();
     apply_idle_policy(*rank_pids);
-    if (has_same_ranks) leave_session();
   }
   schedule_check();
 }

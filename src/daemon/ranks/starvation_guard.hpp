@@ -16,6 +16,10 @@ namespace banyan {
 // priority. It gives them SCHED_IDLE, which cannot be undone and lets other processes starve them.
 // So it acts only once they exceed os::find_rank_thread_limit, but before they compute: a starved
 // daemon cannot.
+//
+// When many threads wake at once, the scheduler first makes up for the time that each has once
+// waited, whatever their weights. With kernel.sched_autogroup_enabled, it does so within a session.
+// So the daemon also leaves the session of these and all later ranks.
 class StarvationGuard {
  public:
   // Returns nullopt if the node has no job.
@@ -26,14 +30,14 @@ class StarvationGuard {
 
   // Call it before a job's ranks start. It watches until the node has no job.
   void start_watching(uint32_t machine_node_count);
-  // Whether ranks must start with SCHED_IDLE, if this node has that many.
+  // Returns whether ranks must start with SCHED_IDLE, if this node has rank_count of them.
+  bool prepare_start(uint32_t rank_count);
+
+ private:
   bool exceeds_limit(uint64_t thread_count) const {
     return thread_limit_ && thread_count * machine_node_count_ > *thread_limit_;
   }
-  // Schedules the daemon apart from the ranks that it has started so far. It works only once.
   void leave_session();
-
- private:
   void schedule_check();
   void check_ranks();
   bool has_too_many_threads(std::span<const pid_t> rank_pids) const;
@@ -42,7 +46,6 @@ class StarvationGuard {
   RankLister list_ranks_;
   std::optional<uint64_t> thread_limit_ = os::find_rank_thread_limit();
   uint32_t machine_node_count_ = 1;
-  size_t previous_rank_count_ = 0;  // at the last check
   bool has_own_session_ = false;
   bool is_watching_ = false;
 };

@@ -48,6 +48,7 @@ struct ProcessOptions {
   // it.
   bool uses_batch_policy = false;
   bool uses_idle_policy = false;           // SCHED_IDLE, in place of both of these
+  bool keeps_original_session = false;     // after leave_original_session
   std::chrono::nanoseconds timer_slack{};  // 0: inherited
   std::vector<ResourceLimit> resource_limits;
   int file_mode_mask = -1;            // the umask; -1: the caller's

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "os/process/child_code.hpp"
+#include "os/process/clone_proxy.hpp"
 #include "os/process/process.hpp"
 
 namespace banyan::os {
@@ -42,13 +43,19 @@ uint64_t find_changed_signals() {
 Process spawn_process(const ProcessOptions& options) {
   ChildState state{child::Preparation(options), child::Execution(options)};
   alignas(16) std::array<char, kChildStackSize> stack;
-  Process process =
-      child::clone_process(run_child, &state, stack, CLONE_FILES | CLONE_VFORK, options.executable);
+  std::optional<Process> process;
+  if (options.keeps_original_session) {
+    process = clone_through_proxy(run_child, &state, stack, options.executable);
+  }
+  if (!process) {
+    process = child::clone_process(run_child, &state, stack, CLONE_FILES | CLONE_VFORK,
+                                   options.executable);
+  }
   if (state.failure.step != nullptr) {
-    process.wait_for_exit();
+    process->wait_for_exit();
     state.failure.throw_error(options.executable);
   }
-  return process;
+  return std::move(*process);
 }
 
 }  // namespace banyan::os

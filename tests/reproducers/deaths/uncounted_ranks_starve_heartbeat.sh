@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # 1,024 ranks on one CPU, 60% of whose time is stolen, compute from 4 s after the launch, and starve the heartbeats of an
 # unprivileged daemon. Expected: no node is declared dead. With CONTROL=1 they wait until all have existed for 1.2 s.
 . "$(dirname "$0")/../support/users.sh"; . "$(dirname "$0")/../support/common.sh"; prepare_work_directory

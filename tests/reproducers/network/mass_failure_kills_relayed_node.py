@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 # CPUs: 2
 """One host of 40 reaches only one other host. At the same time 150 of the 320 daemons freeze,
 on neither of those hosts. Only they may die. CONTROL=1 lets the root find the relay first."""

@@ -15,4 +15,4 @@ ineligible for over 4 s. Lag scales with weight, so no nice value helps. The roo
 | That, and `setsid` in the daemon once those ranks have started (kept) | Passes, also as an ensemble |
 
 **Costs.** An unprivileged daemon reads `/proc/loadavg` twice a second while it has a job, and counts its ranks' threads only if the machine has more than the limit. Other processes can starve
-ranks above the limit. `setsid` works once, and only where autogroups apply; a general fix needs a separate process that spawns the ranks.
+ranks above the limit. `setsid` works once, and only where autogroups apply; a [separate process](bugs/uncounted-ranks-starve-heartbeat.md) now spawns the later ranks.

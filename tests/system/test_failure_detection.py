@@ -237,3 +237,15 @@ def test_example_survives_the_death_of_a_node(banyan, tmp_path):
     os.kill(int((tmp_path / "0").read_text()), signal.SIGKILL)
     result = job.wait_for_exit().assert_failure(125, "node 0")
     assert result.stdout.endswith("step 20: 6 ranks\n")
+
+
+@pytest.mark.parametrize(
+    ("node_count", "ranks_per_node", "expected_increment"), [(8, 4, 0), (9, 4, 7), (1, 33, 15)]
+)
+def test_oversubscribed_ranks_of_a_node_share_the_weight_of_one_thread(
+    banyan, node_count, ranks_per_node, expected_increment
+):
+    prefix = ["taskset", "-c", max(os.sched_getaffinity(0))]
+    options = ("--local-nodes", node_count, "--ppn", ranks_per_node)
+    output = banyan.run_job(*options, "nice", prefix=prefix).assert_success().stdout
+    assert set(map(int, output.split())) == {min(os.nice(0) + expected_increment, 19)}

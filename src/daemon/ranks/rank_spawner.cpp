@@ -104,7 +104,7 @@ std::string find_rank_executable(const os::ProcessOptions& options) {
 
 RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_count,
                          const NodeEnvironment& node_environment)
-    : nice_increment_(os::get_rank_nice_increment(job.local_ranks.size() * machine_node_count)),
+    : nice_increment_(os::get_rank_nice_increment(job.local_ranks.size(), machine_node_count)),
       timer_slack_(os::get_rank_timer_slack(job.local_ranks.size() * machine_node_count)),
       local_ranks_(job.local_ranks),
       ranks_without_program_(job.local_ranks),

@@ -11,18 +11,25 @@
 #include "os/io/file_descriptor.hpp"
 
 namespace banyan::os {
+namespace {
+
+// The least nice increment that divides a weight by at least `divisor`.
+int count_nice_levels(double divisor) {
+  constexpr double kWeightPerNiceLevel = 1.25;
+  int level_count = 0;
+  for (double factor = 1; factor < divisor; ++level_count) factor *= kWeightPerNiceLevel;
+  return level_count;
+}
+
+}  // namespace
 
 // On Linux the nice value belongs to the thread.
 void raise_thread_priority() { ::setpriority(PRIO_PROCESS, 0, PRIO_MIN); }
 
 void limit_session_share(uint32_t machine_node_count) {
   constexpr double kSessionCount = 4;
-  constexpr double kWeightPerNiceLevel = 1.25;
   if (machine_node_count <= kSessionCount || ::geteuid() != 0 || find_rank_thread_limit()) return;
-  int nice_value = 0;
-  for (double count = kSessionCount; count < machine_node_count; ++nice_value) {
-    count *= kWeightPerNiceLevel;
-  }
+  const int nice_value = count_nice_levels(machine_node_count / kSessionCount);
   if (const FileDescriptor file{::open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC)}) {
     ::dprintf(file.get(), "%d", std::min(nice_value, PRIO_MAX - 1));
   }
@@ -42,10 +49,15 @@ void migrate_to_other_cpu(pthread_t thread) {
   ::pthread_setaffinity_np(thread, sizeof cpus, &cpus);
 }
 
-int get_rank_nice_increment(uint32_t machine_rank_count) {
+bool are_cpus_oversubscribed(uint32_t machine_rank_count) {
   constexpr uint32_t kMaxRanksPerCpu = 32;
-  constexpr int kNiceIncrement = 15;  // a 28th of the default weight
-  return machine_rank_count > kMaxRanksPerCpu * get_allowed_cpu_count() ? kNiceIncrement : 0;
+  return machine_rank_count > kMaxRanksPerCpu * get_allowed_cpu_count();
+}
+
+int get_rank_nice_increment(uint32_t node_rank_count, uint32_t machine_node_count) {
+  constexpr int kMaxNiceIncrement = 15;  // a 28th of the default weight
+  if (!are_cpus_oversubscribed(node_rank_count * machine_node_count)) return 0;
+  return std::clamp(count_nice_levels(node_rank_count), 1, kMaxNiceIncrement);
 }
 
 std::optional<uint64_t> find_rank_thread_limit() {

@@ -26,9 +26,13 @@ uint32_t get_allowed_cpu_count();
 // idle, and then gives it the caller's affinity mask.
 void migrate_to_other_cpu(pthread_t thread);
 
-// What to add to the nice value of each rank: 0 unless `machine_rank_count` ranks heavily
-// oversubscribe the CPUs that this process may use.
-int get_rank_nice_increment(uint32_t machine_rank_count);
+// Whether `machine_rank_count` ranks heavily oversubscribe the CPUs that this process may use.
+bool are_cpus_oversubscribed(uint32_t machine_rank_count);
+
+// What to add to the nice value of each rank: 0 unless the CPUs are oversubscribed. A node's ranks
+// then together get about the weight of its daemon's main thread. With less, they would wait for
+// seconds behind a daemon that relays for other nodes, also to learn of a death.
+int get_rank_nice_increment(uint32_t node_rank_count, uint32_t machine_node_count);
 
 // The most threads, of all ranks on the machine, that may run without SCHED_IDLE. Whatever their
 // nice values, a thread that wakes can wait for one time slice of each, which for these takes about

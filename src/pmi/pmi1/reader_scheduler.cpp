@@ -18,7 +18,7 @@ constexpr uint32_t kMaxPolledGetCount = 32;
 size_t get_max_active_reader_count(uint32_t local_rank_count, uint32_t machine_node_count) {
   constexpr size_t kActiveReadersPerCpu = 4;
   // With fewer ranks the caches hold them all, and a yield would give a spinning rank a time slice.
-  if (os::get_rank_nice_increment(local_rank_count * machine_node_count) == 0) return SIZE_MAX;
+  if (!os::are_cpus_oversubscribed(local_rank_count * machine_node_count)) return SIZE_MAX;
   return kActiveReadersPerCpu * std::max(1U, os::get_allowed_cpu_count() / machine_node_count);
 }
 

@@ -63,6 +63,9 @@ class Transport {
   // A mesh link also stalls while its newest segment, of data or handshake, is unanswered for 0.4
   // s.
   virtual bool is_link_stalled(LinkId /*link*/) const { return false; }
+  // From now on `link` also stalls while it is idle, from 1 s after its last input. That costs a
+  // keepalive and its acknowledgement in each idle second.
+  virtual void enable_keepalive(LinkId /*link*/) {}
   // Reports that the peer's heartbeats on an open link are overdue. Only the peer can see whether
   // its writes have stalled, so new links use small segments, as after a stall.
   virtual void report_silence() {}

@@ -27,8 +27,11 @@ void Relay::forward_heartbeat(const Heartbeat& heartbeat, const Frame& frame) {
   heartbeat_time_ = context_.get_time();
   answers_.erase_before(heartbeat.get_cutoff(kLeaseDuration));
   if (std::exchange(children_epoch_, heartbeat.view.epoch) != heartbeat.view.epoch) {
-    children_ = context_.get_heartbeat_tree(heartbeat.view.dead_nodes).get_children(context_.self);
+    const Tree tree = context_.get_heartbeat_tree(heartbeat.view.dead_nodes);
+    children_ = tree.get_children(context_.self);
+    is_root_child_ = tree.get_parent(context_.self) == kRootNode;
   }
+  if (is_root_child_) context_.transport.enable_keepalive(first_link_);
   pending_children_ = children_;
   if (children_.empty()) return;
   HeartbeatSlicer slicer(context_, frame);

@@ -19,6 +19,7 @@ class Relay {
   // Whether a link that has delivered one of the last rounds is open.
   bool has_upstream_link() const;
   // Whether the link that was first with the newest heartbeat has stalled at one of these calls.
+  // Only for a child of the root, whose link has a keepalive.
   bool detect_upstream_stall();
   // Whether a link that has delivered a heartbeat later than `sequence` is stalled.
   bool has_stalled_link_after(Sequence sequence) const;
@@ -56,6 +57,7 @@ class Relay {
   TimePoint heartbeat_time_;
   std::optional<uint64_t> children_epoch_;
   std::vector<NodeIndex> children_;
+  bool is_root_child_ = false;
   std::vector<NodeIndex> pending_children_;  // that have not answered sequence_
   SequenceTable answers_;
   Sequence rank_failure_sequence_ = 0;

@@ -210,7 +210,7 @@ void Connection::advance_handshake(ByteSpan& input) {
   if (status == TlsSession::HandshakeStatus::kComplete) {
     state_ = State::kEstablished;
     failure_timer_.cancel();
-    set_keepalive(context_->probes_idle_links);
+    set_keepalive(false);
     if (!writer_.get_unsent_bytes().empty()) schedule_write();  // together with the first frames
     asio::post(context_->io_context, bind_handler(&Connection::enable_quick_acknowledgements));
     observer_->on_established(*this);

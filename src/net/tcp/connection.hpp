@@ -69,6 +69,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t get_segment_bytes();
   // See Transport::is_link_stalled.
   bool is_stalled();
+  void set_keepalive(bool is_enabled);
 
  private:
   enum class State : uint8_t { kConnecting, kHandshaking, kEstablished, kClosed };
@@ -93,7 +94,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void check_progress();
   void record_write_stall();
   void enable_quick_acknowledgements();
-  void set_keepalive(bool is_enabled);
   void schedule_failure(Duration delay, CloseReason reason, std::string detail);
   void report_failure(CloseReason reason, const std::string& detail);
 

@@ -30,8 +30,6 @@ struct ConnectionContext {
   bool treats_close_as_stall = false;
   // Connection::is_stalled also covers the TLS handshake and overdue retransmissions.
   bool reports_early_stalls = false;
-  // Connection::is_stalled also covers a link that has received nothing for 1 s, and sends nothing.
-  bool probes_idle_links = false;
   // What follows a write is acknowledged at every second segment, even on a new or idle link.
   bool delays_acknowledgements = false;
   AsioScheduler scheduler{io_context};

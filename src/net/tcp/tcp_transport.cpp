@@ -19,8 +19,7 @@ TcpTransport::TcpTransport(asio::io_context& context, TlsContext& tls, AddressCa
                    std::chrono::seconds(service == Service::kClient ? 7 : 0),
                .limits_egress = service == Service::kMesh,
                .treats_close_as_stall = service == Service::kClient,
-               .reports_early_stalls = service == Service::kMesh,
-               .probes_idle_links = service == Service::kMembership},
+               .reports_early_stalls = service == Service::kMesh},
       address_cache_(address_cache),
       own_preamble_{.service = static_cast<uint8_t>(service), .incarnation = incarnation} {}
 
@@ -92,6 +91,11 @@ bool TcpTransport::is_link_stalled(LinkId link) const {
   const auto entry = dialing_links_.find(link);
   return entry != dialing_links_.end() && entry->second.dialer &&
          entry->second.dialer->is_stalled();
+}
+
+void TcpTransport::enable_keepalive(LinkId link) {
+  const auto entry = established_links_.find(link);
+  if (entry != established_links_.end()) entry->second->set_keepalive(true);
 }
 
 void TcpTransport::offer_link(TcpTransport& source, LinkId source_link, uint64_t incarnation) {

@@ -30,6 +30,7 @@ class TcpTransport : public Transport,
   void close_link(LinkId link) override;
   void abort_link(LinkId link) override;
   bool is_link_stalled(LinkId link) const override;
+  void enable_keepalive(LinkId link) override;
   void report_silence() override { context_.write_stall_time = context_.scheduler.get_time(); }
 
   // The two ends of a handover (network.hpp). `source` belongs to the same thread and outlives

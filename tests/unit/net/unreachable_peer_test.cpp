@@ -78,6 +78,22 @@ TEST_F(UnreachablePeerTest, OnlyLinksThatTheKernelLeavesUnansweredAreStalled) {
   EXPECT_FALSE(client.transport.is_link_stalled(paused_link));
 }
 
+TEST_F(UnreachablePeerTest, IdleLinkStallsOnlyWithKeepalive) {
+  Peer client(context_, make_options(1), net::Service::kMembership);
+  Peer server(context_, make_options(2), net::Service::kMembership);
+  const LinkId plain_link = client.open_link(server);
+  const LinkId keepalive_link = client.open_link(server);
+  ASSERT_TRUE(transfer_frame(client, plain_link, server));
+  ASSERT_TRUE(transfer_frame(client, keepalive_link, server));
+  client.transport.enable_keepalive(keepalive_link);
+  context_.run_for(300ms);  // for delayed acknowledgements
+
+  drop_incoming_packets(server);
+  context_.run_for(2s);
+  EXPECT_TRUE(client.transport.is_link_stalled(keepalive_link));
+  EXPECT_FALSE(client.transport.is_link_stalled(plain_link));
+}
+
 TEST_F(UnreachablePeerTest, MeshLinkIsStalledIfItsClientHelloIsUnacknowledged) {
   Peer client(context_, make_options(1));
   tcp::acceptor paused_acceptor(context_, {make_address("127.0.0.1"), 0});

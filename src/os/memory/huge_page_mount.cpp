@@ -12,7 +12,7 @@
 #include <memory>
 
 #include "os/io/io.hpp"
-#include "os/process/clone.hpp"
+#include "os/process/child_code.hpp"
 
 namespace banyan::os {
 namespace {

@@ -8,7 +8,6 @@
 #include <csignal>
 #include <system_error>
 
-#include "os/process/clone.hpp"
 #include "os/process/resources.hpp"
 
 namespace banyan::os::child {

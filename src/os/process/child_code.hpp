@@ -16,6 +16,11 @@
 // sanitizer hook may touch the state of the parent's thread.
 #define BANYAN_CHILD_CODE __attribute__((no_sanitize("address", "thread", "undefined")))
 
+// glibc's clone under its second name. ThreadSanitizer intercepts `clone` and treats it as fork,
+// which corrupts its state under CLONE_VM.
+extern "C" int clone_without_interceptor(int (*function)(void*), void* stack, int flags,
+                                         void* argument, ...) __asm__("__clone");
+
 namespace banyan::os::child {
 
 template <typename Value>

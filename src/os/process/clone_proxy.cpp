@@ -15,7 +15,6 @@
 
 #include "os/io/system_error.hpp"
 #include "os/process/child_code.hpp"
-#include "os/process/clone.hpp"
 
 namespace banyan::os {
 namespace {

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <unordered_map>
 
+#include "core/stream/holder_ring.hpp"
 #include "core/stream/stream_plan.hpp"
 #include "core/topology/job_map.hpp"
 #include "os/io/io.hpp"
@@ -26,6 +27,8 @@ constexpr Duration kStableRunTime = std::chrono::seconds(10);
 // The nodes of the launcher's other jobs report within this time too, because each job probes the
 // backup every 2 s.
 constexpr Duration kProbeTimeout = std::chrono::milliseconds(2500);
+// After a death, a job's next monitoring node needs up to this long to report has_only_copy.
+constexpr Duration kDeathReportTimeout = std::chrono::seconds(8);
 
 // The nodes and a root come first.
 bool has_spare_port(const wire::BackupTicketT& ticket, size_t machine_node_count) {
@@ -117,11 +120,18 @@ void BackupSupervisor::handle_late_report(const wire::BackupLateT& report) {
   const TimePoint now = scheduler_.get_time();
   // A failover, or a suspension of this process, may have delayed a report with has_only_copy.
   const bool follows_gap = now - std::exchange(report_time_, now) >= kProbeTimeout;
+  // has_only_copy counts only the deaths that its sender knows, and no silent node.
+  const bool has_new_deaths =
+      std::exchange(dead_node_count_, report.dead_node_count) != report.dead_node_count;
+  if ((has_new_deaths || report.suspect_node_count > 0) &&
+      report.dead_node_count + report.suspect_node_count >= kHolderCount) {
+    deferral_end_time_ = now + kDeathReportTimeout;
+  }
   char byte = 0;
   if (!backup_.probe_time_ || ::recv(socket, &byte, 1, MSG_DONTWAIT) == 1) {
     ::send(socket, &byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
     backup_.probe_time_ = now;
-  } else if (report.has_only_copy || follows_gap) {
+  } else if (report.has_only_copy || follows_gap || now < deferral_end_time_) {
     backup_.probe_time_ = now;
   } else if (now - *backup_.probe_time_ >= kProbeTimeout) {
     ::syscall(SYS_pidfd_send_signal, exit_descriptor_.native_handle(), SIGKILL, nullptr, 0);

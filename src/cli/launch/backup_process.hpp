@@ -47,7 +47,8 @@ class BackupSupervisor {
   BackupSupervisor(const BackupSupervisor&) = delete;
   BackupSupervisor& operator=(const BackupSupervisor&) = delete;
 
-  // Kills a backup that does not answer this process either, unless a report has has_only_copy.
+  // Kills a backup that does not answer this process either, unless it may have the only copy of a
+  // value.
   void handle_late_report(const wire::BackupLateT& report);
 
  private:
@@ -59,7 +60,10 @@ class BackupSupervisor {
   BackupProcess& backup_;
   asio::posix::stream_descriptor exit_descriptor_;  // a pidfd
   TimePoint start_time_;
-  TimePoint report_time_;  // of the last BackupLate
+  // These two are of the last BackupLate.
+  TimePoint report_time_;
+  uint32_t dead_node_count_ = 0;
+  TimePoint deferral_end_time_;  // before which no backup is killed
   Duration restart_delay_{};
   Timer restart_timer_;
 };

@@ -189,8 +189,11 @@ void JobCoordinator::add_forwarding_handlers() {
       [=](const Sender&, const wire::InputConsumedT& message) { forward_to_launcher(message); });
   tree_.mesh.get_dispatcher().add_handler<wire::FilePartRequestT>(
       [=](const Sender&, const wire::FilePartRequestT& request) { forward_to_launcher(request); });
-  reports.add_handler<wire::BackupLateT>(
-      [=](NodeIndex, const wire::BackupLateT& report) { forward_to_launcher(report); });
+  reports.add_handler<wire::BackupLateT>([=, this](NodeIndex, wire::BackupLateT report) {
+    report.suspect_node_count = ports_.get_suspects().size();
+    report.dead_node_count = tree_.mesh.get_view().dead_nodes.size();
+    forward_to_launcher(report);
+  });
   reports.add_handler<wire::NodeSpan>(
       [this](NodeIndex, const wire::NodeSpan& span, const Frame& frame) {
         ports_.send_to_launcher(span.job_id(), frame);

@@ -9,8 +9,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-const std::map<std::string, size_t> kNumberCounts{{"tree", 1},  {"stop", 1},    {"jobs", 2},
-                                                  {"final", 2}, {"results", 2}, {"submission", 4}};
+const std::map<std::string, size_t> kNumberCounts{{"tree", 1},    {"stop", 1},    {"jobs", 2},
+                                                  {"final", 2},   {"results", 2}, {"submission", 4},
+                                                  {"identity", 2}};
 
 }  // namespace
 

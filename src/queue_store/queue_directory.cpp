@@ -114,6 +114,26 @@ uint64_t QueueDirectory::compute_identity(const QueueOwner& owner) const {
   return compute_file_identity(get_tree_path(owner.generation));
 }
 
+// The store works without the record, so a failure does not undo the new owner.
+void QueueDirectory::record_identity(const QueueOwner& owner) const try {
+  create_store_file(
+      fmt::format("{}/identity-{}-{}", path_, owner.generation, compute_identity(owner)),
+      owner.queue_id, /*records=*/"", IfExists::kReplace);
+} catch (const std::runtime_error&) {
+  return;
+}
+
+std::optional<bool> QueueDirectory::is_original(const QueueOwner& owner) const {
+  const uint32_t generation = find_tree_generation(owner);
+  std::optional<bool> has_match;
+  for (const StoreFileName& name : list_store_files(path_, {"identity"})) {
+    if (name.numbers.front() != generation) continue;
+    if (name.numbers.back() == compute_identity({owner.queue_id, generation})) return true;
+    has_match = false;
+  }
+  return has_match;
+}
+
 bool QueueDirectory::is_outdated_copy_of(const QueueDirectory& original,
                                          const QueueOwner& owner) const {
   if (!original.is_owned_by(owner, /*may_be_superseded=*/true)) return false;
@@ -226,6 +246,7 @@ void QueueDirectory::add_owner(const QueueOwner& owner, const std::string& tree_
     throw std::runtime_error(path_ + " has been replaced or removed since this command read it");
   }
   write_tree_file(owner, tree_file, IfExists::kFail);
+  record_identity(owner);
   remove_temporary_files();
 }
 
@@ -248,6 +269,7 @@ void QueueDirectory::restore_owner(const QueueOwner& owner, const std::string& t
     if (last_owner.queue_id != owner.queue_id || last_owner.generation >= owner.generation) return;
   }
   write_tree_file(owner, tree_file, IfExists::kFail);
+  record_identity(owner);
 }
 
 void QueueDirectory::add_stop(const QueueOwner& owner, bool keeps_queue) const {

@@ -38,6 +38,9 @@ class QueueDirectory {
   bool is_superseded(const QueueOwner& owner) const;
   // As QueueWriteResult.store_identity.
   uint64_t compute_identity(const QueueOwner& owner) const;
+  // Whether this is the store that the tree of `owner` writes, and not a copy. nullopt if it has no
+  // record of that, as one of release 0.4.0.
+  std::optional<bool> is_original(const QueueOwner& owner) const;
   // Whether `original` is another directory, in which the owner's queue has changed since the copy.
   bool is_outdated_copy_of(const QueueDirectory& original, const QueueOwner& owner) const;
   std::string read_tree_file(const QueueOwner& owner) const;
@@ -68,6 +71,7 @@ class QueueDirectory {
   std::string get_stop_path(uint32_t generation) const;
   // The owner's generation, or the previous one if the owner is a claim.
   uint32_t find_tree_generation(const QueueOwner& owner) const;
+  void record_identity(const QueueOwner& owner) const;
   void create_directory() const;
   void write_tree_file(const QueueOwner& owner, const std::string& tree_file,
                        IfExists if_exists) const;

@@ -16,18 +16,35 @@ namespace {
 
 constexpr std::chrono::milliseconds kKillDuration{500};
 
-// The tree does not see a copy of its store. Returns nullopt if the original is not the tree's, or
-// cannot be read.
-std::optional<QueueOwner> find_tree_owner(const QueueDirectory& original,
-                                          const TreeFile& tree) try {
-  for (QueueOwner owner = original.find_owner(); owner.generation != 0; --owner.generation) {
-    if (parse_tree_file(original.read_tree_file(owner)).root.incarnation == tree.root.incarnation) {
-      return owner;
+struct TreeStore {
+  QueueDirectory directory;
+  QueueOwner owner;
+};
+
+// Returns nullopt if the store at `path` is not the tree's or cannot be read, and for a copy, which
+// the tree does not see. A stop is recorded only after the tree's end, so that of a copy counts.
+std::optional<TreeStore> open_tree_store(const std::string& path, const TreeFile& tree) try {
+  const QueueDirectory directory(path);
+  for (QueueOwner owner = directory.find_owner(); owner.generation != 0; --owner.generation) {
+    if (parse_tree_file(directory.read_tree_file(owner)).root.incarnation !=
+        tree.root.incarnation) {
+      continue;
     }
+    if (directory.is_stopped(owner) ||
+        directory.is_original(owner).value_or(path == tree.original_path)) {
+      return TreeStore{directory, owner};
+    }
+    break;
   }
   return std::nullopt;
 } catch (const std::runtime_error&) {
   return std::nullopt;
+}
+
+// The directory may have been renamed, or be mounted elsewhere on this host.
+std::optional<TreeStore> find_tree_store(const std::string& tree_path, const TreeFile& tree) {
+  auto store = open_tree_store(tree.original_path, tree);
+  return store ? store : open_tree_store(resolve_tree_path(tree_path), tree);
 }
 
 bool has_only_local_processes(const std::string& tree_path, const TreeFile& tree) {
@@ -48,18 +65,17 @@ bool has_only_local_processes(const std::string& tree_path, const TreeFile& tree
 
 bool is_tree_end_proven(const std::string& tree_path, const TreeFile& tree) try {
   if (has_only_local_processes(tree_path, tree)) return true;
-  const QueueDirectory original(tree.original_path);
-  const std::optional<QueueOwner> owner = find_tree_owner(original, tree);
-  return owner && (original.is_superseded(*owner) || original.is_stopped(*owner));
+  const std::optional<TreeStore> store = find_tree_store(tree_path, tree);
+  return store && (store->directory.is_superseded(store->owner) ||
+                   store->directory.is_stopped(store->owner));
 } catch (const std::runtime_error&) {
   return false;
 }
 
 void ensure_tree_end(const std::string& tree_path, const TreeFile& tree) try {
-  const QueueDirectory original(tree.original_path);
-  const std::optional<QueueOwner> owner = find_tree_owner(original, tree);
-  if (!owner) throw std::runtime_error("this host has no access to it");
-  original.claim_queue(*owner);
+  const std::optional<TreeStore> store = find_tree_store(tree_path, tree);
+  if (!store) throw std::runtime_error("this host has no access to it, or only to a copy");
+  store->directory.claim_queue(store->owner);
   wait_for_claimed_tree();
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(fmt::format(

@@ -34,9 +34,12 @@ void JobProcesses::prepare_job(RankHost::Completion completion) {
   }
   add_descriptor_load();
   const uint32_t cpu_count = os::get_allowed_cpu_count();
-  context_.spawn_pool.reserve_threads(
-      std::min<size_t>({ranks_.size() / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
-                        cpu_count / context_.machine_node_count}));
+  // Each thread holds descriptors. Without a reserve, can_stage_rank allows only one spawn anyway.
+  if (os::has_descriptors_for_load(context_.descriptor_load)) {
+    context_.spawn_pool.reserve_threads(
+        std::min<size_t>({ranks_.size() / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
+                          cpu_count / context_.machine_node_count}));
+  }
   // The job's announcement is forwarded first.
   asio::post(context_.io_context, bind_weakly([this] { prepare_ranks(); }));
 }

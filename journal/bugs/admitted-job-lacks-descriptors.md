@@ -5,4 +5,4 @@
 - **Fix.** A job that leaves no reserve of descriptors adds no thread. It spawns one rank at a time anyway.
 - **Rejected.** A higher threshold, which would refuse jobs that the documents admit.
 - **Test.** The reproducer `rank_files/admitted_job_lacks_descriptors`, which needs four CPUs.
-- **Limit.** On a resident tree, the threads of an earlier, smaller job remain, so a job within about 40 descriptors of the threshold can still fail so. The reproducer `rank_files/earlier_job_keeps_spawn_descriptors` shows that.
+- **Limit.** On a resident tree, the threads of an earlier, smaller job remain, so a job close to the threshold can still fail so. The reproducer `rank_files/earlier_job_keeps_spawn_descriptors` shows that.

@@ -36,7 +36,8 @@ std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, IndexRange no
                    .recently_crashed_nodes = decode_node_set(message->recently_crashed_nodes()),
                    .unreached_nodes = decode_node_set(message->unreached_nodes()),
                    .relays = std::move(relays),
-                   .cpu_wait_time_ms = message->cpu_wait_time_ms()};
+                   .cpu_wait_time_ms = message->cpu_wait_time_ms(),
+                   .returning_nodes = decode_node_set(message->returning_nodes(), nodes)};
 }
 
 Frame Heartbeat::to_frame() const {
@@ -54,6 +55,7 @@ Frame Heartbeat::to_frame() const {
   message.unreached_nodes = encode_node_set(unreached_nodes);
   for (const auto& [node, relay] : relays) message.relays.emplace_back(node, relay);
   message.cpu_wait_time_ms = cpu_wait_time_ms;
+  if (!returning_nodes.empty()) message.returning_nodes = encode_node_set(returning_nodes);
   return make_frame(message);
 }
 

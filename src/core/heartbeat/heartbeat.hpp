@@ -63,6 +63,9 @@ struct Heartbeat {
   RelayMap relays;
   // The total by which the roots' waits for a CPU have delayed rounds. It wraps around.
   uint32_t cpu_wait_time_ms = 0;
+  // Since committed_sequence, their answers have ended a silence that no outage explains. A
+  // successor may lack those answers.
+  IndexSet returning_nodes;
 };
 
 // Merges the payloads of votes.

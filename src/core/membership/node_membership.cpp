@@ -204,9 +204,11 @@ void NodeMembership::follow_root(const Heartbeat& heartbeat, const Frame& frame)
     callbacks_.on_lease(*lease);
   }
   // A lease needs two heartbeats and a quorum between two pauses of this node. One heartbeat shows
-  // that a root with a quorum counts it as live. Only a commit yields a lease.
+  // that a root with a quorum counts it as live, unless the node's return is uncommitted: that root
+  // may have been replaced by one that has declared it dead.
   const std::pair position(heartbeat.get_ballot(), heartbeat.committed_sequence);
-  if (heartbeat.committed_sequence != 0 && position > committed_position_) {
+  if (heartbeat.committed_sequence != 0 && position > committed_position_ &&
+      !heartbeat.returning_nodes.contains(context_.self)) {
     committed_position_ = position;
     set_exit_time(lease_tracker_.get_exit_time(heartbeat));
   }

@@ -209,6 +209,8 @@ void RootMembership::update_suspects() {
   if (const IndexSet nodes = old_suspects - suspects_; !nodes.empty()) {
     log_event(context_.scheduler, "node_recovered", nodes, "answers again");
   }
+  // After a mere pause, a node must not depend on a commit: the quorum may be paused too.
+  overdue_nodes_ = suspects_ & find_silent_nodes(kMaxOutage + kRootTimeout);
   suspect_sequences_.raise_nodes(suspects_, state_.sequence);
   suspect_sequences_.erase_before(get_first_sequence(get_round(state_.committed_sequence)));
   callbacks_.on_round(!get_recent_suspects().empty());
@@ -224,6 +226,9 @@ Frame RootMembership::make_heartbeat() {
     callbacks_.on_relays(relays);
   }
   if (!context_.table->is_resident()) state_.committed_sequence = state_.sequence;
+  return_sequences_.erase_before(state_.committed_sequence + 1);
+  // An overload defers every exit, and its commits can lag behind the next return.
+  state_.returning_nodes = is_overloaded() ? IndexSet() : return_sequences_.find_nodes_since(0);
   if (urgent_heartbeat_count_ > 0) --urgent_heartbeat_count_;
   if (urgent_heartbeat_count_ > 0) schedule_update();
   Frame heartbeat = state_.to_frame();
@@ -464,6 +469,7 @@ void RootMembership::record_answers(NodeIndex sender, const SequenceTable& answe
     return;
   }
   newest_answered_sequence_ = std::max(newest_answered_sequence_, answers.find_max_sequence());
+  if (lease_) record_returns(raised_nodes);
   if (!(raised_nodes & stale_nodes_).empty()) {
     stale_nodes_ = stale_nodes_ - raised_nodes;
     end_outage();
@@ -475,6 +481,15 @@ void RootMembership::record_answers(NodeIndex sender, const SequenceTable& answe
                                        .contains(context_.get_live_nodes() - stale_nodes_)) {
     send_extra_heartbeat();
   }
+}
+
+void RootMembership::record_returns(const IndexSet& raised_nodes) {
+  const IndexSet nodes = raised_nodes & overdue_nodes_;
+  if (nodes.empty()) return;
+  return_sequences_.raise_nodes(nodes, sent_sequence_ + 1);
+  // A node that reads old heartbeats returns in several steps.
+  overdue_nodes_ =
+      overdue_nodes_ - state_.answers.find_nodes_since(state_.get_cutoff(kRootTimeout));
 }
 
 void RootMembership::count_votes(const Bytes& accepted_heartbeat) {

@@ -53,6 +53,7 @@ class RootMembership final : public Membership {
   void record_search_progress(NodeIndex sender, const membership::SequenceTable& answers);
   void record_answers(NodeIndex sender, const membership::SequenceTable& answers,
                       const Bytes& accepted_heartbeat);
+  void record_returns(const IndexSet& raised_nodes);
   void handle_refusals(const IndexSet& nodes, NodeIndex reporter);
   void count_votes(const Bytes& accepted_heartbeat);
   void commit_heartbeats();
@@ -111,6 +112,8 @@ class RootMembership final : public Membership {
   TimePoint crash_time_;  // of the last addition to state_.recently_crashed_nodes
   IndexSet suspects_;
   membership::SequenceTable suspect_sequences_;  // the last round in which each was one
+  IndexSet overdue_nodes_;  // silent for longer than an outage explains, until they return
+  membership::SequenceTable return_sequences_;  // the first that shows each one's newest return
   std::multimap<membership::Sequence, std::function<void()>> commit_callbacks_;
   IndexSet stale_nodes_;  // silent for kBypassTimeout
   bool has_outage_ended_ = false;

@@ -14,7 +14,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | Waiting for a CPU counts against nobody; no declaration during a search; every node looks for a relay | [overload and search](overload-and-search.md) |
 | Children, links and views stay bounded when machines starve | [starved machines](starved-machines.md) |
 | Heartbeats report a rank's failure; the root probes relayed and overdue nodes itself | [deaths in an overload](deaths-in-an-overload.md) |
-| Deaths also travel with the heartbeats, and an expired lease only stops the ranks | [deaths on heartbeats](deaths-on-heartbeats.md) |
+| Deaths also travel with the heartbeats, and an expired lease only stops the ranks | [deaths on heartbeats](deaths-on-heartbeats.md), [shared CPUs](late-deaths-on-shared-cpus.md) |
 | No detached job starts before its start is synced, by any process that reaches the store | [writers](queue-store-writers.md), [withheld starts](withheld-starts.md) |
 | A dead backup is replaced, and a silent one is used again | [life cycle](backup-life-cycle.md) |
 | A launch records which variables it has set | [origins](variable-origins.md) |

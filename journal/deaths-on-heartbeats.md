@@ -51,4 +51,4 @@ The exit still differs from the lease: it needs no commit of the heartbeat that 
 ## Not done
 
 - The [relay search above 128 silent nodes](bugs/mass-failure-kills-relayed-node.md) and [a separate autogroup for the ranks](bugs/uncounted-ranks-starve-heartbeat.md) came later.
-- The effect at 16,000 nodes is unmeasured. The question for a cluster: do all survivors of a frozen quarter of 16,000 x 8 know the deaths within 6 s, and how many views and connections follow the declaration?
+- [Later measurements](late-deaths-on-shared-cpus.md) have the effect at 16,000 nodes, whose aim of 6 s one of three runs met.

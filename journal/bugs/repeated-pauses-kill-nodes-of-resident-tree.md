@@ -6,3 +6,6 @@
   answered. The root's `unrenewed_nodes` is gone. [The design](../deaths-on-heartbeats.md) has the failed attempts.
 - **Test.** The reproducer `deaths/repeated_pauses_kill_nodes`.
 - **Cost.** In an overload, each heartbeat makes the node read its CPU wait time.
+- **Still thin.** On a loaded machine the reproducer lost one node in 1 of 6 runs, and in 1 of 20 after [the next change of the exit](dead-node-outlives-verdict-at-replaced-root.md). In the traced run the node answered in its first gap, got no heartbeat through in its second,
+  and ended 0.1 s before its third. By the times, the commit that it knew was 2 s old, and the overload, whose booking would have deferred its exit, was detected just after the first gap.
+  The root probes a node directly only after 3.4 s of silence, just after the second. Probing it from about 2.6 s, if such nodes are at most 128, is untried.

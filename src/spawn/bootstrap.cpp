@@ -147,7 +147,6 @@ Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_c
   net::NetworkOptions options = make_network_options(*ticket.options, ticket.key);
   options.incarnation = make_daemon_incarnation(ticket, options.incarnation);
   options.own_host_names = list_own_host_names(ticket);
-  options.probes_launch_links = ticket.probes_parent_link;
   if (ticket.is_repeated) options.port_timeout = kOrphanExitTimeout;
   network_ = create_network(main_context, monitor_context, options, std::move(sockets.services));
   spawner_ = create_spawner(main_context, *scheduler_, *ticket.options, ticket.host, {});

@@ -28,18 +28,13 @@ constexpr std::chrono::seconds kStallWarningDelay{4};
 // A failed launch waits this long at most for the root's pending spawns, to name all that fail.
 constexpr std::chrono::milliseconds kFailureCollectionTimeout{500};
 
-// A probe costs a round trip. From about this size on, the table and a typical JobSpec exceed TCP's
-// first window of ten small segments, which costs at least as much.
-constexpr size_t kMinProbingSlotCount = 64;
-
-wire::TicketT make_ticket_template(const wire::TreeSpecT& tree_spec,
+wire::TicketT make_ticket_template(const wire::TreeOptionsT& options,
                                    const std::vector<uint8_t>& key, uint64_t root_incarnation) {
   wire::TicketT ticket;
   ticket.first_incarnation_prefix = get_incarnation_prefix(root_incarnation) + 1;
   ticket.version = BANYAN_VERSION;
   ticket.key = key;
-  ticket.options = std::make_unique<wire::TreeOptionsT>(*tree_spec.options);
-  ticket.probes_parent_link = tree_spec.hosts.size() >= kMinProbingSlotCount;
+  ticket.options = std::make_unique<wire::TreeOptionsT>(options);
   return ticket;
 }
 
@@ -48,7 +43,7 @@ wire::TicketT make_ticket_template(const wire::TreeSpecT& tree_spec,
 RootLaunch::RootLaunch(const LaunchPorts& ports, const NodeEntry& self,
                        const wire::TreeSpecT& tree_spec, const std::vector<uint8_t>& key,
                        LaunchCallbacks callbacks)
-    : SpawnTree(ports, self, make_ticket_template(tree_spec, key, self.incarnation)),
+    : SpawnTree(ports, self, make_ticket_template(*tree_spec.options, key, self.incarnation)),
       self_(self),
       callbacks_(std::move(callbacks)),
       slot_count_(static_cast<uint32_t>(tree_spec.hosts.size())),

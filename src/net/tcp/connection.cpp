@@ -27,7 +27,6 @@ constexpr Duration kHandoverTimeout = std::chrono::seconds(10);
 // 576 bytes that every IPv4 host must accept, in both directions.
 constexpr Duration kSmallSegmentPeriod = std::chrono::seconds(60);
 constexpr int kSmallSegmentBytes = 536;
-constexpr int kMaxProbedSegmentBytes = 8960;
 constexpr uint8_t kTlsAlertRecord = 21;
 constexpr uint8_t kTlsHandshakeRecord = 22;
 
@@ -90,7 +89,7 @@ bool Connection::adopt_socket(os::FileDescriptor socket) {
   return true;
 }
 
-void Connection::start_client(const tcp::endpoint& remote_endpoint, SegmentSize segment_size) {
+void Connection::start_client(const tcp::endpoint& remote_endpoint) {
   remote_endpoint_ = remote_endpoint;
   ++context_->opened_count;
   const int family = remote_endpoint.protocol().family();
@@ -102,12 +101,10 @@ void Connection::start_client(const tcp::endpoint& remote_endpoint, SegmentSize 
   // Until the link is established, each acknowledgement shares the packet of the next flight.
   set_option(socket_, IPPROTO_TCP, TCP_QUICKACK, 0);
   const bool must_not_stall =
-      segment_size == SegmentSize::kSmall && !remote_endpoint.address().is_loopback();
+      !context_->detects_write_stalls && !remote_endpoint.address().is_loopback();
   if (must_not_stall ||
       context_->write_stall_time > context_->scheduler.get_time() - kSmallSegmentPeriod) {
     set_option(socket_, IPPROTO_TCP, TCP_MAXSEG, kSmallSegmentBytes);
-  } else if (segment_size == SegmentSize::kProbed) {
-    set_option(socket_, IPPROTO_TCP, TCP_MAXSEG, kMaxProbedSegmentBytes);
   }
   if (::connect(socket_.native_handle(), remote_endpoint.data(), remote_endpoint.size()) != 0) {
     const int error = errno;
@@ -284,13 +281,6 @@ void Connection::change_service(ConnectionContext& context, Observer& observer, 
 void Connection::send_frame(Frame frame) {
   writer_.push_frame(std::move(frame));
   schedule_write();
-}
-
-size_t Connection::get_segment_bytes() {
-  uint32_t segment_bytes = kMaxProbedSegmentBytes;
-  socklen_t option_size = sizeof segment_bytes;
-  getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, &option_size);
-  return segment_bytes;
 }
 
 bool Connection::is_stalled() {

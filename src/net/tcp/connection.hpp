@@ -16,12 +16,6 @@
 
 namespace banyan::net {
 
-enum class SegmentSize : uint8_t {
-  kFull,    // unless a link has stalled recently
-  kSmall,   // except on loopback
-  kProbed,  // at most that of a jumbo frame, which bounds the cost of a probe
-};
-
 // One TCP socket under TLS. Its owner holds a shared_ptr and may drop it at any time, also in a
 // callback, after calling close_socket. No callback runs inside a call to the connection.
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -38,7 +32,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Connection(ConnectionContext& context, Observer& observer, LinkId link, const Preamble& preamble);
 
-  void start_client(const asio::ip::tcp::endpoint& remote_endpoint, SegmentSize segment_size);
+  void start_client(const asio::ip::tcp::endpoint& remote_endpoint);
   // The preamble has been read from `socket`.
   void start_server(os::FileDescriptor socket);
 
@@ -65,8 +59,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Of a client.
   const asio::ip::tcp::endpoint& get_remote_endpoint() const { return remote_endpoint_; }
   bool is_tcp_connected() const { return state_ != State::kConnecting; }
-  // The largest that the socket sends.
-  size_t get_segment_bytes();
   // See Transport::is_link_stalled.
   bool is_stalled();
   void set_keepalive(bool is_enabled);

@@ -20,10 +20,9 @@ struct ConnectionContext {
   asio::io_context& io_context;
   TlsContext& tls;
   // Whether a stall closes a link while it connects, and once it is established. Without the
-  // latter nothing reveals a wrong MTU, so links use small segments, unless they probe.
+  // latter nothing reveals a wrong MTU, so links always use small segments.
   bool detects_connect_stalls;
   bool detects_write_stalls;
-  bool probes_segment_size = false;
   Duration min_write_stall_duration{};
   bool limits_egress = false;
   // Only this side dials, so the end of a link is all that it sees of the peer's stall.

@@ -2,10 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-
-#include "wire/launch_generated.h"
-
 namespace banyan::net {
 namespace {
 
@@ -17,22 +13,8 @@ constexpr uint32_t kMaxResetCount = 3;
 // The kernel repeats a lost SYN only after 1 s. This is its shortest timeout for other segments.
 constexpr Duration kHedgeDelay = std::chrono::milliseconds(200);
 constexpr uint32_t kMaxHedgeCount = 2;
-// A probe times out after this long, plus twice the time of the connect and the handshake.
-constexpr Duration kMinProbeTimeout = std::chrono::milliseconds(200);
-
-SegmentSize select_segment_size(const ConnectionContext& context, const AddressCache& address_cache,
-                                const std::vector<Address>& host_addresses) {
-  if (context.detects_write_stalls) return SegmentSize::kFull;
-  if (!context.probes_segment_size) return SegmentSize::kSmall;
-  return address_cache.is_local_host(host_addresses) ? SegmentSize::kFull : SegmentSize::kProbed;
-}
 
 }  // namespace
-
-Frame make_segment_probe(Connection& connection) {
-  return make_frame(wire::SegmentProbeT{},
-                    Bytes::move_from(std::vector<uint8_t>(connection.get_segment_bytes())));
-}
 
 Dialer::Dialer(ConnectionContext& context, Connection::Observer& observer,
                AddressCache& address_cache, LinkId link, const Endpoint& endpoint,
@@ -44,11 +26,8 @@ Dialer::Dialer(ConnectionContext& context, Connection::Observer& observer,
       preamble_(preamble),
       host_addresses_(get_addresses(endpoint)),
       port_(endpoint.port),
-      segment_size_(select_segment_size(context, address_cache, host_addresses_)),
-      start_time_(context.scheduler.get_time()),
       stagger_timer_(context.scheduler),
-      hedge_timer_(context.scheduler),
-      probe_timer_(context.scheduler) {
+      hedge_timer_(context.scheduler) {
   const auto ranking = address_cache.rank_addresses(host_addresses_);
   untried_addresses_.assign(ranking.addresses.begin(), ranking.addresses.end());
   if (ranking.is_first_verified) verified_address_ = ranking.addresses.front();
@@ -63,7 +42,7 @@ Dialer::Dialer(ConnectionContext& context, Connection::Observer& observer,
 
 void Dialer::connect_to(const Address& address) {
   attempts_.push_back(std::make_shared<Connection>(context_, observer_, link_, preamble_));
-  attempts_.back()->start_client({address, port_}, segment_size_);
+  attempts_.back()->start_client({address, port_});
 }
 
 void Dialer::schedule_hedge(uint32_t remaining_count) {
@@ -100,27 +79,6 @@ void Dialer::handle_stagger_timeout() {
   // Every address of this host leads to the same listener.
   if (verified_address_ || address_cache_.is_local_host(host_addresses_)) return;
   stagger_timer_.start(kLongStaggerDelay, [this] { start_attempt(); });
-}
-
-bool Dialer::start_probe(Connection& established_attempt) {
-  if (segment_size_ != SegmentSize::kProbed) return false;
-  established_attempt.send_frame(make_segment_probe(established_attempt));
-  probe_timer_.start_unless_pending(
-      kMinProbeTimeout + 2 * (context_.scheduler.get_time() - start_time_),
-      [this] { handle_probe_timeout(); });
-  return true;
-}
-
-void Dialer::handle_probe_timeout() {
-  segment_size_ = SegmentSize::kSmall;
-  const auto attempts = std::exchange(attempts_, {});
-  for (const auto& attempt : std::views::reverse(attempts)) {
-    const Address address = attempt->get_remote_endpoint().address();
-    std::erase(untried_addresses_, address);  // a hedge has the same
-    untried_addresses_.push_front(address);
-    attempt->try_abort();
-  }
-  start_attempt();
 }
 
 void Dialer::record_success(const Connection& established_attempt) {

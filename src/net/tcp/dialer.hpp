@@ -11,16 +11,9 @@
 
 namespace banyan::net {
 
-// A frame that fills at least one segment of `connection`.
-Frame make_segment_probe(Connection& connection);
-
 // The connection attempts of one outgoing link: one per address, staggered, until a handshake
 // completes. `observer` gets the attempts' events and passes them on to the dialer. A launch
-// link whose connect is unanswered also gets **hedges**: further attempts at the same address.
-//
-// With probes_segment_size, an attempt to another host succeeds only when a SegmentProbe has passed
-// in each direction. If that takes too long, the dialer starts over with small segments. No other
-// frame has been sent by then, so none is lost.
+// link whose connect is unanswered also gets hedges: further attempts at the same address.
 class Dialer {
  public:
   struct Failure {
@@ -34,8 +27,6 @@ class Dialer {
 
   bool has_connected_attempt() const;
   bool is_stalled() const;
-  // Returns false if the attempt needs no probe.
-  bool start_probe(Connection& established_attempt);
   // Destroying the dialer then closes the other attempts.
   void record_success(const Connection& established_attempt);
   // Returns the failure of the whole link, once that is certain.
@@ -47,7 +38,6 @@ class Dialer {
   void connect_to(const Address& address);
   void schedule_hedge(uint32_t remaining_count);
   void handle_stagger_timeout();
-  void handle_probe_timeout();
 
   ConnectionContext& context_;
   Connection::Observer& observer_;
@@ -60,11 +50,8 @@ class Dialer {
   std::optional<Address> preferred_address_;
   std::deque<Address> untried_addresses_;
   std::vector<std::shared_ptr<Connection>> attempts_;
-  SegmentSize segment_size_;
-  TimePoint start_time_;
   Timer stagger_timer_;
   Timer hedge_timer_;
-  Timer probe_timer_;
   uint32_t reset_count_ = 0;
   bool has_tree_network_refusal_ = false;
   // The reason stays kRefused only while every address has refused.

@@ -133,7 +133,6 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
     state_->add_transport(transport);
     state_->tcp_transports.push_back(transport.get());
   }
-  if (options.probes_launch_links) state_->get_tcp_transport(Service::kLaunch).enable_probes();
   const auto backup_transport = std::make_shared<TcpTransport>(
       main_context, *state_->tls, address_cache, Service::kMesh, options.incarnation);
   state_->add_transport(backup_transport);

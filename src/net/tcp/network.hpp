@@ -51,9 +51,6 @@ struct NetworkOptions {
   bool is_listening = true;
   // Adds an X25519 exchange to each handshake, for a long-lived key. Must match the peer's.
   bool has_forward_secrecy = false;
-  // Outgoing kLaunch links use large segments if a probe of that size returns (dialer.hpp). An
-  // agent may be of a release that answers no probe.
-  bool probes_launch_links = false;
   // For a process that is idle before its first link: see TlsContext::warm_up.
   bool warms_up_tls = false;
 };

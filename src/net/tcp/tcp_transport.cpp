@@ -3,7 +3,6 @@
 #include <asio/post.hpp>
 
 #include "net/tcp/listener.hpp"
-#include "wire/launch_generated.h"
 
 namespace banyan::net {
 
@@ -155,33 +154,18 @@ void TcpTransport::adopt_accepted_sockets() {
 
 void TcpTransport::on_established(Connection& connection) {
   const LinkId link = connection.get_link();
-  const auto entry = dialing_links_.find(link);
-  if (entry == dialing_links_.end()) {
-    established_links_.emplace(link, connection.shared_from_this());
-    unauthenticated_links_.erase(link);
-  } else if (!entry->second.dialer->start_probe(connection)) {
-    finish_dialing(connection);
-  }
-}
-
-void TcpTransport::finish_dialing(Connection& connection) {
-  const LinkId link = connection.get_link();
   established_links_.emplace(link, connection.shared_from_this());
+  unauthenticated_links_.erase(link);
   const auto entry = dialing_links_.extract(link);
+  if (!entry) return;
   entry.mapped().dialer->record_success(connection);
   for (Frame& frame : entry.mapped().frames) connection.send_frame(std::move(frame));
   if (handler_ != nullptr) handler_->on_link_connected(link);
 }
 
 void TcpTransport::on_frame(Connection& connection, const Frame& frame) {
-  const LinkId link = connection.get_link();
-  if (closing_links_.contains(link)) return;
-  if (frame.type != kFrameType<wire::SegmentProbe>) {
-    handler_->on_frame(link, frame);
-  } else if (dialing_links_.contains(link)) {
-    finish_dialing(connection);
-  } else {
-    connection.send_frame(make_segment_probe(connection));
+  if (!closing_links_.contains(connection.get_link())) {
+    handler_->on_frame(connection.get_link(), frame);
   }
 }
 

@@ -22,7 +22,6 @@ class TcpTransport : public Transport,
   ~TcpTransport() override;
 
   void delay_acknowledgements() { context_.delays_acknowledgements = true; }
-  void enable_probes() { context_.probes_segment_size = true; }
   void set_handler(LinkHandler* handler) override;
   LinkId open_link(const Endpoint& endpoint, uint64_t incarnation) override;
   void send_frame(LinkId link, Frame frame) override;
@@ -59,7 +58,6 @@ class TcpTransport : public Transport,
   LinkId adopt_link(TcpTransport& source, LinkId source_link, bool awaits_handover);
   LinkId adopt_offered_link(uint64_t incarnation);
   void adopt_accepted_sockets();
-  void finish_dialing(Connection& connection);
   void report_closed(LinkId link, CloseReason reason, const std::string& detail);
   void on_established(Connection& connection) override;
   void on_frame(Connection& connection, const Frame& frame) override;

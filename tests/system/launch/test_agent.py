@@ -1,7 +1,5 @@
 """`banyan agent` and `--spawn agent`, inside private network namespaces."""
 
-import re
-import secrets
 import shutil
 
 import psutil
@@ -68,42 +66,6 @@ def test_agent_is_contacted_during_the_spawn_delay(network, start_agent, start_j
     job.process.terminate()
     job.wait_for_exit()
     wait_until(lambda: f":{PORT}" not in host.run_script("ss -tn state established"), "it closes")
-
-
-def get_launch_segment_size(start_job, host, node_count=64):
-    """Of the connection that has carried the job's incompressible argument to node 0."""
-    # The launch does not wait for spares, so few of them start.
-    options = ["--nodes-per-host", node_count, "--spare-nodes", node_count - 1]
-    options += ["--spawn-delay", "200ms", "--spawn-concurrency", 1]
-    command = ["sh", "-c", "ss -tin state established", secrets.token_hex(8192)]
-    result = start_job(host.address, *options, *command).wait_for_exit()
-    sockets = re.findall(r" mss:(\d+) .* bytes_received:(\d+)", result.assert_success().stdout)
-    return int(max(sockets, key=lambda fields: int(fields[1]))[0])
-
-
-def test_only_a_large_launch_probes_for_full_segments(network, start_agent, start_job):
-    host = network.add_host()
-    start_agent(host)
-    assert get_launch_segment_size(start_job, host, node_count=2) <= 536
-    assert get_launch_segment_size(start_job, host) > 1400
-
-
-@pytest.mark.parametrize("direction", ["saddr", "daddr"])
-def test_launch_link_has_small_segments_if_one_direction_drops_full_ones(
-    network, start_agent, start_job, direction
-):
-    host = network.add_host()
-    start_agent(host)
-    host.run_script("ip link set eth0 gso_max_segs 1")  # The filter must see single segments.
-    network.launch_host.run_script("ip link set bridge0 gso_max_segs 1")
-    receiver = network.launch_host if direction == "saddr" else host
-    receiver.run_script(
-        "nft 'add table ip filter;"
-        "add chain ip filter input { type filter hook input priority 0; };"
-        f"add rule ip filter input ip {direction} {host.address} tcp dport != {PORT} "
-        "ip length 1500 drop'"
-    )
-    assert get_launch_segment_size(start_job, host) <= 536
 
 
 @pytest.mark.parametrize("receiver_name", ["agent", "parent"])

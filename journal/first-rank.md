@@ -33,10 +33,10 @@ committed within 0.28 s of the floor, which bounds what the early connection can
 
 | Option | Measured | Before | After | Verdict |
 |---|---|---|---|---|
-| **Connect to the agent during the spawn delay** | Commit of 31 x 1 (floor 250) | 443 | 288 | Kept |
+| **Connect to the agent during the spawn delay** | Commit of 31 x 1 (floor 250) | 443 | 288 | Removed |
 | | Of 127 x 1 (floor 350) | 618 | 469 | |
 | | Of 15 hosts with 8 nodes (floor 350) | 601 | 430 | |
-| **Probe launch links for large segments** | Vote of 63 x 1, with 20 KB | 150 | 28 | Kept |
+| **Probe launch links for large segments** | Vote of 63 x 1, with 20 KB | 150 | 28 | Removed |
 | | Its packets, in the whole job | 8,721 | 3,644 | |
 | Probe in every launch | Commit of 1, 2 and 8 hosts, default options | 23, 25, 29 | 26, 31, 35 | Rejected. From 64 nodes on only: 30 and 32 for 1 host, 49 and 51 for 8, on a busier machine |
 | **Write the table, spec and go before handling them** | Vote of 63 x 1, with 20 KB | 28 | 28 | Kept, see below |
@@ -63,9 +63,15 @@ waited that second. The first attempt stays open, so a slow first contact loses 
 
 **The planner.** I guessed that it skews the shares too much, because it takes the callback's latency, 9 to 15 ms, for the 5.5 ms after which a child spawns. Equal halves are no faster.
 
+## Removed again
+
+- **The early connection** (bc65e2c5) ran only under `--spawn-delay`, which exists for benchmarks. It changed what the benchmark measures, and gained no user anything.
+- **The probe** (2601f5de, 8cc37951) weakened a promise: an MTU that became wrong between the probe and the commit failed the launch. An established IPv4 socket cannot lower its segment size,
+  so keeping both needs launch links that resume on a new connection. By the test bed that would gain 0.12 s at 2,000 nodes.
+
 ## Together
 
-Against 911d0abd, with 20 KB. None of the changes had run on VMs when this was written.
+Against 911d0abd, with 20 KB, and with both of the removed changes, which had nearly all of this gain.
 
 | Launch | Commit | End of the vote | All ranks started |
 |---|---|---|---|

@@ -21,29 +21,14 @@ class AgentSpawner final : public Spawner, private LinkHandler {
         own_host_(std::move(own_host)),
         local_spawner_(context) {}
 
-  void prepare_spawn(const wire::TicketT& ticket) override;
   void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) override;
   void cancel_spawns() override;
 
  private:
-  struct Request {
-    explicit Request(Scheduler& scheduler) : connect_timer(scheduler) {}
-
-    LinkId link = 0;  // 0 while the host name is resolved
-    bool is_connected = false;
-    Frame frame;
-    FailureHandler on_failure;  // empty, like `frame`, before start_spawn
-    Timer connect_timer;        // not on the root, which has no fallback
-  };
-
-  bool is_local_spawn(const wire::TicketT& ticket) const;
-  Transport& get_transport() { return network_->get_transport(net::Service::kLaunch); }
   void create_network(const wire::TreeOptionsT& options);
-  void open_link(SlotIndex slot, const Endpoint& endpoint);
-  void send_request_if_ready(Request& request);
-  void finish_request(SlotIndex slot, const std::string& failure);
+  void finish_request(LinkId link, const std::string& failure);
 
-  void on_link_connected(LinkId link) override;
+  void on_link_connected(LinkId link) override { connect_timers_.erase(link); }
   void on_frame(LinkId link, const Frame& frame) override;
   void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
 
@@ -55,8 +40,8 @@ class AgentSpawner final : public Spawner, private LinkHandler {
   // Both are created by the first spawn, which most daemons never make.
   std::optional<net::Network> network_;
   std::optional<net::HostResolver> resolver_;
-  std::map<SlotIndex, Request> requests_;
-  std::map<LinkId, SlotIndex> link_slots_;
+  std::map<LinkId, FailureHandler> requests_;
+  std::map<LinkId, Timer> connect_timers_;  // not on the root, which has no fallback
 };
 
 }  // namespace banyan::spawn

@@ -4,13 +4,6 @@
 
 namespace banyan {
 
-void FaultySpawner::prepare_spawn(const wire::TicketT& ticket) {
-  const auto& faults = ticket.options->spawn_faults;
-  if (std::ranges::count(faults, ticket.slot, &wire::SpawnFault::slot) == 0) {
-    spawner_->prepare_spawn(ticket);
-  }
-}
-
 void FaultySpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) {
   const auto& faults = ticket.options->spawn_faults;
   const auto fault = std::ranges::find(faults, ticket.slot, &wire::SpawnFault::slot);

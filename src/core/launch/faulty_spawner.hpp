@@ -12,7 +12,6 @@ class FaultySpawner final : public Spawner {
   FaultySpawner(Scheduler& scheduler, std::unique_ptr<Spawner> spawner)
       : scheduler_(scheduler), spawner_(std::move(spawner)) {}
 
-  void prepare_spawn(const wire::TicketT& ticket) override;
   void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) override;
   void cancel_spawns() override;
   void commit_spawns() override;

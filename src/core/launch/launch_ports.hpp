@@ -25,9 +25,6 @@ class Spawner {
   using FailureHandler = std::function<void(const std::string& cause)>;
 
   virtual ~Spawner() = default;
-  // A start_spawn for ticket.slot will probably follow. May connect to ticket.host, but starts
-  // nothing there, and reports no failure.
-  virtual void prepare_spawn(const wire::TicketT& /*ticket*/) {}
   // Starts a daemon on ticket.host. on_failure runs at most once, and never inside this call.
   // Success is not reported: the daemon calls back. A slot is spawned again only after
   // cancel_spawns.

@@ -29,14 +29,12 @@ uint32_t get_concurrency(const wire::TreeOptionsT& options) {
 }  // namespace
 
 SpawnQueue::SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
-                       std::function<void(SlotIndex)> prepare_child,
                        std::function<void(IndexRange)> start_child,
                        const HostSlotFinder& find_host_slots)
     : scheduler_(scheduler),
       concurrency_(get_concurrency(options)),
       is_flat_(options.spawn_method == wire::SpawnMethod::Slurm),
       spawn_delay_(options.spawn_delay_us),
-      prepare_child_(std::move(prepare_child)),
       start_child_(std::move(start_child)),
       find_host_slots_(find_host_slots),
       planner_(concurrency_, find_host_slots),
@@ -160,7 +158,6 @@ void SpawnQueue::begin_spawn() {
   const Duration start_latency = std::min(min_latency_, spawn_delay_);
   delayed_spawns_.push_back(
       {planner_.take_subtree({spawn_delay_, start_latency}), scheduler_.get_time() + spawn_delay_});
-  if (spawn_delay_ != Duration::zero()) prepare_child_(delayed_spawns_.back().subtree.first);
 }
 
 void SpawnQueue::release_reservation(Spawn& spawn) {

@@ -19,9 +19,7 @@ namespace banyan {
 
 class SpawnQueue {
  public:
-  // prepare_child runs at the beginning of a spawn delay, and start_child at its end.
   SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
-             std::function<void(SlotIndex)> prepare_child,
              std::function<void(IndexRange)> start_child, const HostSlotFinder& find_host_slots);
 
   // No child gets the subset direct_slots. callback_latency is a first estimate, or zero if there
@@ -77,7 +75,6 @@ class SpawnQueue {
   bool are_callbacks_deferred_ = false;
   bool is_stopped_ = false;
   Duration spawn_delay_;
-  std::function<void(SlotIndex)> prepare_child_;
   std::function<void(IndexRange)> start_child_;
   HostSlotFinder find_host_slots_;
   SpawnPlanner planner_;

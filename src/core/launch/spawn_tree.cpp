@@ -38,8 +38,7 @@ SpawnTree::~SpawnTree() { abort_subtree(); }
 
 std::unique_ptr<SpawnQueue> SpawnTree::create_spawn_queue() {
   return std::make_unique<SpawnQueue>(
-      ports_.scheduler, get_options(), [this](SlotIndex slot) { prepare_child(slot); },
-      [this](IndexRange subtree) { start_child(subtree); },
+      ports_.scheduler, get_options(), [this](IndexRange subtree) { start_child(subtree); },
       [this](SlotIndex slot) { return find_host_slots(slot); });
 }
 
@@ -212,12 +211,6 @@ void SpawnTree::on_link_closed(LinkId link, CloseReason /*reason*/, const std::s
   if (!children_.contains(link)) return;
   fail_child(link,
              fmt::format("lost the connection between the daemon and {}: {}", own_name_, detail));
-}
-
-void SpawnTree::prepare_child(SlotIndex slot) {
-  child_ticket_.slot = slot;
-  child_ticket_.host = get_host(slot);
-  ports_.spawner.prepare_spawn(child_ticket_);
 }
 
 void SpawnTree::start_child(IndexRange subtree) {

@@ -115,7 +115,6 @@ class SpawnTree : protected LinkHandler {
   void queue_hosts(SlotIndex first_slot, std::vector<std::string> hosts, Duration callback_latency);
   wire::AssignmentT make_assignment(IndexRange subtree) const;
   void handle_spawn_failure(SlotIndex slot, const std::string& cause);
-  void prepare_child(SlotIndex slot);
   void start_child(IndexRange subtree);
   void handle_callback(LinkId link, const Frame& frame);
   bool handle_child_frame(Child& child, const Frame& frame);

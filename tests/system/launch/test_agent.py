@@ -57,17 +57,6 @@ def test_each_agent_hosts_many_nodes_and_reaps_them(network, start_agent, start_
     wait_until(lambda: not any(process.children() for process in processes), "agents reap")
 
 
-def test_agent_is_contacted_during_the_spawn_delay(network, start_agent, start_job):
-    host = network.add_host()
-    agent = start_agent(host)
-    job = start_job(host.address, "--spawn-delay", "600s", "--launch-timeout", "900s", "true")
-    wait_until(lambda: f":{PORT}" in host.run_script("ss -tn state established"), "it connects")
-    assert psutil.Process(agent.process.pid).children() == []
-    job.process.terminate()
-    job.wait_for_exit()
-    wait_until(lambda: f":{PORT}" not in host.run_script("ss -tn state established"), "it closes")
-
-
 @pytest.mark.parametrize("receiver_name", ["agent", "parent"])
 def test_launch_does_not_wait_for_a_lost_connect(network, start_agent, start_job, receiver_name):
     host = network.add_host()

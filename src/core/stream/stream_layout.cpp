@@ -6,8 +6,9 @@
 namespace banyan {
 namespace {
 
-// These two bound the load on a gateway's thread, and its copies.
-constexpr uint32_t kMaxGroupRankCount = 512;
+// These two bound the load on a gateway's thread, and its copies. A machine should have only one
+// gateway, because further ones multiply its packets and lengthen the routes.
+constexpr uint32_t kMaxGroupRankCount = 4096;
 constexpr uint32_t kMaxGroupNodeCount = 64;
 // Groups of several nodes leave so many gateways that each holds about a quarter of the table.
 constexpr uint32_t kMinGatewayCount = 4 * kHolderCount;

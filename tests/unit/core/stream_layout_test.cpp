@@ -43,7 +43,13 @@ TEST(StreamLayoutTest, LargeJobExaminesOnlyTheOwnersOfItsCopies) {
   const NodeIndex gateway = StreamLayout(table, nodes, 64, /*self=*/0).routes.find_gateway(7'777);
   const StreamLayout layout(table, nodes, /*ranks_per_node=*/64, gateway);
   EXPECT_EQ(layout.ring.list_possible_owners(gateway).size(), kHolderCount);
-  EXPECT_EQ(layout.copies.size(), 8 * kHolderCount - 1);
+  EXPECT_EQ(layout.copies.size(), 16 * kHolderCount - 1);
+}
+
+TEST(StreamLayoutTest, MachinesOfAMillionRanksHaveOneGatewayEach) {
+  const NodeTable table = make_table(16'000, 32, /*is_round_robin=*/false);
+  const StreamLayout layout(table, IndexSet({0, 16'000}), /*ranks_per_node=*/64, /*self=*/0);
+  EXPECT_EQ(layout.gateways.size(), 500U);
 }
 
 TEST(StreamLayoutTest, LossOfEveryFourthNodeLeavesHoldersOfEveryValue) {

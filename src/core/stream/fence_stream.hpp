@@ -128,9 +128,11 @@ class FenceStream : private RecordFetcher::Stream {
   // is_dense: the readers need so many ranks of each contribution that it is pulled whole.
   void load_ranks(const IndexSet& ranks, bool is_dense);
   // Whether a gateway can store the table for its group. Nothing can be evicted, and it alone needs
-  // space for the copies of later fences. The group's stores have the same reservations.
+  // space for the copies of later fences, which with `stream` may fill its store. The group's
+  // stores have the same reservations.
   bool can_share_table() const {
-    return layout_->is_gateway_shared() && services_.store.leaves_half_of_limit(0);
+    return layout_->is_gateway_shared() && services_.job.spec.fence_data == wire::FenceData::Auto &&
+           services_.store.leaves_half_of_limit(0);
   }
   // Whether the requests go to a gateway on this machine that can do so.
   bool has_local_gateway() const;

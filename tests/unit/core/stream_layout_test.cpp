@@ -106,7 +106,7 @@ TEST(StreamLayoutTest, EveryHolderPullsItsCopyFromTheOwnerOrAnEarlierHolder) {
 
 TEST(StreamLayoutTest, BackupMachineHoldsOnlyItsOwnGroups) {
   constexpr uint32_t kMachineCount = 140;
-  constexpr uint32_t kRanksPerNode = 256;  // for groups of two nodes
+  constexpr uint32_t kRanksPerNode = 2048;  // for groups of two nodes
   for (const auto& [nodes_per_machine, backup_machine] :
        {std::pair(2U, 0U), std::pair(2U, kMachineCount - 1), std::pair(4U, 7U)}) {
     const IndexSet nodes({0, kMachineCount * nodes_per_machine});

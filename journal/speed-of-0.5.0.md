@@ -60,3 +60,8 @@ The same rig must answer:
 2. Does [the table on the gateway](read-patterns.md) keep every read pattern near `collect`, and which window suits it?
 3. Which window and priority fill the backup's link?
 4. With 32 nodes per machine, as on the full rig, is one gateway faster than four?
+
+## The full rig: the questions
+
+One gateway per machine has halved the gets at 8,000 x 64 on the work rig, which has twice the target's load per core and half of its machines. Do five launches of 16,000 x 64 with bad hosts and pauses now stay
+within 20 s, and what does the release take on the same VMs? Does every survivor of a frozen quarter of them know the deaths within 10 s?

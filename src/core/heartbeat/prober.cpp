@@ -110,7 +110,11 @@ void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
   }
   indirect_targets_ = (targets & targets_) - find_recent_nodes(direct_rounds_) - covered_nodes;
   indirect_targets_ |= refusing_nodes;
-  targets_ = (targets | select_overdue_targets(options)) - context_.view.dead_nodes;
+  IndexSet overdue_targets = select_overdue_targets(options.due_nodes, options.stale_nodes);
+  if (overdue_targets.empty()) {
+    overdue_targets = select_overdue_targets(options.overdue_nodes, options.stale_nodes);
+  }
+  targets_ = (targets | overdue_targets) - context_.view.dead_nodes;
   std::erase_if(relaying_helpers_,
                 [&](const auto& entry) { return !indirect_targets_.contains(entry.first); });
   heartbeat_ = HeartbeatSlicer(context_, heartbeat);
@@ -171,16 +175,17 @@ IndexSet Prober::divide_targets(const IndexSet& covered_nodes, const RoundOption
 
 // A delegate's pauses add to its targets' own, on both ways. Dials would keep a starved machine
 // silent, so its nodes stay with their delegates.
-IndexSet Prober::select_overdue_targets(const RoundOptions& options) const {
-  if (options.overdue_nodes.empty()) return {};
+IndexSet Prober::select_overdue_targets(const IndexSet& overdue_nodes,
+                                        const IndexSet& stale_nodes) const {
+  if (overdue_nodes.empty()) return {};
   const NodeTable& table = *context_.table;
   std::map<uint32_t, uint32_t> stale_node_counts;  // by machine index
-  for (const NodeIndex node : options.stale_nodes.to_vector()) {
+  for (const NodeIndex node : stale_nodes.to_vector()) {
     ++stale_node_counts[table.get_machine_index(node)];
   }
   stale_node_counts.erase(table.get_machine_index(kRootNode));
   IndexSet nodes;
-  for (const NodeIndex node : options.overdue_nodes.to_vector()) {
+  for (const NodeIndex node : overdue_nodes.to_vector()) {
     if (stale_node_counts[table.get_machine_index(node)] <= PathSearch::kMaxTargetCount) {
       nodes.insert(node);
     }

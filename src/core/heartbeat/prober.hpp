@@ -35,6 +35,9 @@ class Prober {
     bool is_overloaded = false;
     // In an overload, the stale nodes that are silent for longer than one pause explains.
     IndexSet overdue_nodes;
+    // Those, and the ones whose pause is about to end. A node that runs only briefly between two
+    // pauses must find a heartbeat then.
+    IndexSet due_nodes;
   };
 
   Prober(const Context& context, PeerLinks& links);
@@ -85,7 +88,7 @@ class Prober {
   UncoveredNodes find_uncovered_nodes(const RoundOptions& options) const;
   // Returns the uncovered nodes that the root probes itself, and delegates the others.
   IndexSet divide_targets(const IndexSet& covered_nodes, const RoundOptions& options);
-  IndexSet select_overdue_targets(const RoundOptions& options) const;
+  IndexSet select_overdue_targets(const IndexSet& overdue_nodes, const IndexSet& stale_nodes) const;
   IndexSet select_unreachable_targets() const;
   IndexSet find_possible_delegates() const;
   void send_probes(const IndexSet& skipped_nodes);

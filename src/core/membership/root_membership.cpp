@@ -111,15 +111,17 @@ void RootMembership::record_confirmation(const IndexSet& nodes, TimePoint reques
 }
 
 void RootMembership::start_round() {
-  const IndexSet overdue_nodes =
-      is_overloaded() ? stale_nodes_ & find_silent_nodes(kMaxOutage + kSuspicionTimeout)
-                      : IndexSet();
-  prober_.start_round(make_heartbeat(), {.stale_nodes = stale_nodes_,
-                                         .starting_nodes = get_starting_nodes(),
-                                         .is_urgent = bypass_policy_.is_death_overdue(),
-                                         .keeps_targets = !state_.is_view_published(),
-                                         .is_overloaded = is_overloaded(),
-                                         .overdue_nodes = overdue_nodes});
+  const auto find_starved_nodes = [this](Duration silence) {
+    return is_overloaded() ? stale_nodes_ & find_silent_nodes(silence) : IndexSet();
+  };
+  prober_.start_round(make_heartbeat(),
+                      {.stale_nodes = stale_nodes_,
+                       .starting_nodes = get_starting_nodes(),
+                       .is_urgent = bypass_policy_.is_death_overdue(),
+                       .keeps_targets = !state_.is_view_published(),
+                       .is_overloaded = is_overloaded(),
+                       .overdue_nodes = find_starved_nodes(kMaxOutage + kSuspicionTimeout),
+                       .due_nodes = find_starved_nodes(kMaxOutage - kSuspicionTimeout)});
   schedule_round();
 }
 

@@ -140,6 +140,36 @@ TEST_P(ResidentMembershipTest, RepeatedPausesOfAllNodesCauseNoTimeout) {
   }
 }
 
+// Each of 200 nodes runs for 0.2 s between pauses of 2.9 s. Returns those that have ended.
+IndexSet run_with_short_gaps(uint64_t seed) {
+  constexpr uint32_t kNodeCount = 200;
+  constexpr Duration kPeriod = 3100ms;
+  MembershipCluster cluster(kNodeCount, 8, seed);
+  cluster.start_all();
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    for (Duration delay = cluster.get_network().draw_duration(kPeriod); delay < 10s;
+         delay += kPeriod) {
+      cluster.get_network().get_scheduler().schedule_task(
+          delay, [&cluster, node] { cluster.get_process(node).pause_for(2900ms); });
+    }
+  }
+  cluster.run_for(16s);
+  return cluster.get_fenced_nodes();
+}
+
+// With these seeds a node ends unless the root probes it before its pause is over.
+TEST(OverloadedTreeTest, NodeFindsAHeartbeatInAShortGap) {
+  for (const uint64_t seed : {44, 90, 94, 135}) {
+    EXPECT_EQ(run_with_short_gaps(seed).to_string(), "") << "seed " << seed;
+  }
+}
+
+TEST(OverloadedTreeTest, ExpectedFailureShortGapsEndNoNode) {
+  const IndexSet nodes = run_with_short_gaps(/*seed=*/3);
+  ASSERT_FALSE(nodes.empty()) << "the known issue is fixed, so make this a regression test";
+  GTEST_SKIP() << "known issue (docs/known-issues.md): nodes " << nodes.to_string() << " ended";
+}
+
 TEST_P(ResidentMembershipTest, OverloadOfAllProcessesCausesNoDeath) {
   for (const bool is_resident : {false, true}) {
     for (const Duration max_wait_time : {300ms, 1000ms, 2000ms, 4000ms}) {

@@ -204,6 +204,15 @@ void FenceStream::release_table() {
   if (has_succeeded_) update_background();
 }
 
+// Nothing can be evicted, and a gateway alone needs space for the copies of later fences, which
+// with `stream` may fill its store. The group's stores have the same reservations. In a tree of one
+// machine, a gateway is no nearer than a holder.
+bool FenceStream::can_share_table() const {
+  return layout_->is_gateway_shared() && services_.job.spec.fence_data == wire::FenceData::Auto &&
+         services_.store.leaves_half_of_limit(0) &&
+         !mesh_.get_node_table().are_all_nodes_on_machine_of(mesh_.get_self());
+}
+
 bool FenceStream::has_local_gateway() const {
   const NodeTable& table = mesh_.get_node_table();
   return !local_relays_.empty() && can_share_table() &&

@@ -127,13 +127,8 @@ class FenceStream : private RecordFetcher::Stream {
   size_t estimate_read_ahead_cost(Rank rank, const ScanDetector::ReadAhead& read_ahead) const;
   // is_dense: the readers need so many ranks of each contribution that it is pulled whole.
   void load_ranks(const IndexSet& ranks, bool is_dense);
-  // Whether a gateway can store the table for its group. Nothing can be evicted, and it alone needs
-  // space for the copies of later fences, which with `stream` may fill its store. The group's
-  // stores have the same reservations.
-  bool can_share_table() const {
-    return layout_->is_gateway_shared() && services_.job.spec.fence_data == wire::FenceData::Auto &&
-           services_.store.leaves_half_of_limit(0);
-  }
+  // Whether a gateway should store the table for its group.
+  bool can_share_table() const;
   // Whether the requests go to a gateway on this machine that can do so.
   bool has_local_gateway() const;
   void update_puller();

@@ -24,7 +24,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | Detached jobs are synced to a store, and a resume needs proof that the old tree has ended | [queue store](queue-store.md) |
 | A fence is two votes, and its data avoids the root | [protocol](fence-protocol.md), [data](fence-data.md), [store](store.md) |
 | A streamed table has one complete copy, on the launcher's host | [stream](stream.md), [backup](fence-backup.md), [uploads](backup-upload.md), [automatic streaming](auto-fence.md), [the default](default-fence.md) |
-| Only gateways hold copies, and misses travel in rounds | [cost of a miss](miss-cost.md), [fewer rounds](get-rounds.md) |
+| Only gateways hold copies, and misses travel in rounds | [cost of a miss](miss-cost.md), [fewer rounds](get-rounds.md), [read patterns](read-patterns.md) |
 | Messages have their own routes and flow control | [routes](message-routes.md), [flow control](messaging-flow-control.md) |
 | PMIx programs get banyan's own client | [client](pmix-client.md), [its loader](client-loader.md), [front ends](mpi-front-ends.md) |
 | A fence across jobs builds on each job's own, and fails with an announced end | [groups across jobs](groups-across-jobs.md), [their values](values-across-jobs.md), [Open MPI's handshake](open-mpi-handshake.md) |
@@ -42,5 +42,5 @@ Each entry has a problem, the options that were tried with their numbers, and th
 | MPI | [mpi-oversubscription](mpi-oversubscription.md), [mpich-start](mpich-start.md), [open-mpi-start](open-mpi-start.md), [pmi1-speed](pmi1-speed.md), [pmix-correctness](pmix-correctness.md), [pmix-speed](pmix-speed.md) |
 | Messages and links | [message-fairness](message-fairness.md), [message-latency](message-latency.md), [message-pacing](message-pacing.md), [message-tail](message-tail.md), [slow-links](slow-links.md), [tls-links](tls-links.md), [tls-records](tls-records.md), [unreachable-links](unreachable-links.md) |
 | Fences and the store | [barrier-page](barrier-page.md), [client-library](client-library.md), [collectives](collectives.md), [compression](compression.md), [store-accounting](store-accounting.md), [store-bypass](store-bypass.md), [subset-links](subset-links.md), [table-allocation](table-allocation.md), [table-cost](table-cost.md), [table-folios](table-folios.md), [table-scans](table-scans.md) |
-| Tests and measurements | [where-time-goes](where-time-goes.md), [baseline](baseline.md), [ci-time](ci-time.md), [slow-machine](slow-machine.md), [flaky-reproducers](flaky-reproducers.md), [floor-probe](floor-probe.md), [full-scale-run](full-scale-run.md), [performance-history](performance-history.md) |
+| Tests and measurements | [where-time-goes](where-time-goes.md), [speed-of-0.5.0](speed-of-0.5.0.md), [baseline](baseline.md), [ci-time](ci-time.md), [slow-machine](slow-machine.md), [flaky-reproducers](flaky-reproducers.md), [floor-probe](floor-probe.md), [full-scale-run](full-scale-run.md), [performance-history](performance-history.md) |
 | Reviews and audits | [source-layout](source-layout.md), [design-review](design-review.md), [failure-bound-review](failure-bound-review.md), [fence-store-leads](fence-store-leads.md), [known-bugs-audit](known-bugs-audit.md), [leads](leads.md), [narrowed-promises](narrowed-promises.md), [promise-audit](promise-audit.md), [release-0.3.0-checks](release-0.3.0-checks.md), [release-0.4.0-checks](release-0.4.0-checks.md), [removed-mechanisms](removed-mechanisms.md), [review-of-changed-tests](review-of-changed-tests.md), [review-of-child-jobs](review-of-child-jobs.md), [review-of-control-plane](review-of-control-plane.md), [review-of-default-fence](review-of-default-fence.md), [review-of-fence-and-pmix](review-of-fence-and-pmix.md), [review-of-operation](review-of-operation.md), [review-of-overload-and-launch](review-of-overload-and-launch.md), [review-of-process-fixes](review-of-process-fixes.md), [review-of-release-features](review-of-release-features.md), [review-of-release-promises](review-of-release-promises.md), [review-of-settings](review-of-settings.md) |

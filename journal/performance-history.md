@@ -461,7 +461,7 @@ three launches, and each other figure is one launch. No launch failed. Release 0
 | `table` through PMI-1's socket, whose `vallen_max` of 4,096 includes the NUL | 55.0 | 67.2 | |
 | `MPI_Init` of Open MPI 4.1.4 with Debian's settings (`--client ompi`) | 22.2 | 98.5 | |
 
-![Time against reads per rank](../docs/reads.svg)
+![Time against reads per rank](reads.svg)
 
 In `sparse`, the tree commits at 0.9 s, the last rank enters at 2.8 s, the fence takes 1.2 s and the gets 2.1 s. The fence takes 0.5 s if the launcher has a machine of its own. The start and the gets are
 limited by the CPU of the slowest VM, where 256 ranks share a core. The largest daemon uses 41 to 44 MB, against 283 MB in 0.3.0. The bold figures are up to 1.4 times 0.3.0's `sparse`;

@@ -219,3 +219,7 @@ A worker's profile is flat: operations on `IndexSet` and decoding lead with 1 to
 
 My first guess was that the root's rounds had stretched. The load of the workers, which began on time, refutes that. The simulator passes this case because it does not count the time within handlers.
 I built no fix. The leads are one view for a mass failure's deaths and bypasses, and views as differences.
+
+## Later
+
+[The speed of 0.5.0](speed-of-0.5.0.md) continues these tables.

@@ -128,3 +128,14 @@ Four testers who wrote none of these changes read them. All others were found as
 
 The scripts of the known bugs now share one preamble, whose timeout for a hang is 400 s; some had 170 s. On 0.4.0, 121 of the 124 showed their bug there. Two lacked their programs and were
 ported, and `puts_after_overflow_exceed_machine_limit` passed while other tests changed the machine's shared memory.
+
+## After the speed work
+
+A reviewer who wrote none of them read the changes of tests since 911d0abd, and the earlier ones that had lacked a review. These are less strict, and the others as strict:
+
+| Test | What is less strict | Status |
+|---|---|---|
+| `static_wrapper_drops_pmix_client` | It accepts status 125 with the cause, and checks a value instead of the client | The wrong answer is now a refusal, which the known issues list |
+| `frozen_daemon_loses_rank_file_lines` | It waits for the watchdog's exit | `run` does not wait for that, which the known issues list. The original passed 32 of 32 runs, but is a race |
+| Three tests of chains in `demand_test` | 300 reads instead of 600; the sampler's decision instead of the nodes' tables; one chain instead of 256 | They were new, and [the price of a local round trip](read-patterns.md#what-failed) changed. No test has all nodes with shared gateways pull for their chains |
+| `suspension_leaves_script_command_stopped` | It avoids the race at the script's exit | That race remains an expected failure |

@@ -28,3 +28,8 @@ The chosen rule keeps at least half of a node's share for its daemon, whatever i
   rank on another CPU gets almost none. The fifth row agrees with that, and the sixth shows why that priority stays. A value between them is untried.
 - **Urgent bypasses react to the load.** In 2 of the 13 runs with the usual heartbeat priority they flattened the tree 1.5 s after the declaration, and 76,000 or 95,000 connections replaced 17,000.
   The one at nice 15 then lost a healthy node. A remedy needs nodes to report whether a fence still waits for the control tree.
+
+## On an idle machine
+
+`taskset -c 0-7 banyan run --local-nodes 2000 --ppn 4 --radix 4 mass-failure 25 SEED` printed 9.68, 9.62 and 9.37 s for three new seeds, counted from each rank's return from the fence. No healthy node was lost.
+The 33 gets of each survivor then ended at 20 to 22 s.
